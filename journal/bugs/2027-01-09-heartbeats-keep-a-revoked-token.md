@@ -1,4 +1,4 @@
-# A node that got only heartbeats honoured a revoked token past the minute (open)
+# A node that got only heartbeats honoured a revoked token past the minute
 
 **Found by** the independent check of users' tools, made by a model, in trying to break [the minute's limit](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md).
 
@@ -11,6 +11,13 @@ By the code there is no limit, also for the hour. It takes fewer replicas than n
 **Cause.** `TokenCache.poll` ends the cut whenever `hearsMostOfControl`, which goes by heartbeats on the urgent lane. The tokens are read on the data lane.
 Hearing those nodes doesn't show that they have committed nothing new.
 
-**A fix to try.** Let heartbeats end the cut only while none of them claims the control shard's lead. Or read the tokens on the urgent lane.
+**Fix.** Only a reading of the leader's tokens ends a cut. Heartbeats only keep its time from running, while most of the control shard's nodes are heard and none leads. So nodes that come back without a leader no longer revive a token either.
 
-**Test.** None yet. The script is `known-issues/operator/heartbeats_keep_a_revoked_token.py` in the system tests' resources.
+**What lost.** Ending the cut while nobody claims the lead: each election would begin the minute anew. Reading the tokens on the urgent lane: a table of a million would hold up heartbeats and votes. Neither was built.
+
+**Limit.** If the shard loses its leader within the minute, and its replicas can't be read either, the rest of the minute waits for the next leader. To count that time would stop all clicks whenever the control shard is down on nodes that are up.
+
+**From the same commit.** A minute after the control shard died, `set-aside list` and `upgrade status` got 503, where 0.4.0 answered for an hour. Their two routes only show the nodes' own state, and have that hour again.
+They are not diagnosis, which a revoked token could ask for without end.
+
+**Tests.** `heartbeatsOfALeaderWhoseTokensCannotBeReadProlongNoToken` and `nodesThatComeBackWithoutALeaderEndNoCut` in `TokenCacheTest`, and `CutOffRoutesTest.anOperatorCanStillInspectTheNodesButNotChangeThem`. All failed before. The check's script passes, also with `--control`.

@@ -207,7 +207,7 @@ final class Dispatcher {
 
         Caller caller = switch (route.purpose()) {
             case DIAGNOSIS -> authenticator.identifyToDiagnose(token);
-            case INGEST -> authenticator.identifyToIngest(token);
+            case INGEST, INSPECTION -> authenticator.identifyToIngest(token);
             case OTHER -> authenticator.identify(token);
         };
         if (caller == null) {

@@ -55,6 +55,8 @@ public record Route(
         DIAGNOSIS,
         /** Clicks stop without it. */
         INGEST,
+        /** It shows the nodes' own state, which an operator needs to bring the control shard back. */
+        INSPECTION,
         OTHER
     }
 
@@ -144,6 +146,11 @@ public record Route(
 
         public Builder diagnoses() {
             purpose = Purpose.DIAGNOSIS;
+            return this;
+        }
+
+        public Builder inspectsNodes() {
+            purpose = Purpose.INSPECTION;
             return this;
         }
 

@@ -58,4 +58,12 @@ class CutOffRoutesTest {
                 .extracting(Route::path)
                 .containsExactlyInAnyOrder("/v1/clicks", "/v1/routes", "/v1/whoami", "/v1/clock", "/v1/clock/confirm");
     }
+
+    @Test
+    void anOperatorCanStillInspectTheNodesButNotChangeThem() {
+        assertThat(List.of("/v1/set-aside", "/v1/upgrade"))
+                .allSatisfy(path -> assertThat(client.get(path).status()).isEqualTo(200));
+
+        assertThat(client.post("/v1/set-aside/resend", "{}").detail()).isEqualTo("cut off");
+    }
 }

@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** For how long a node has run while it was cut off from the control shard. A restart goes on from its whole minutes. */
+/** For how long a node has run while it could not read the tokens from the control shard's leader. A restart goes on from its whole minutes. */
 final class CutOffTime {
     private static final Logger LOG = LoggerFactory.getLogger(CutOffTime.class);
     private static final long MINUTE_MS = 60_000;
@@ -26,6 +26,7 @@ final class CutOffTime {
     private final Disk folder;
     private final TokenCache.Worker worker;
     private volatile long inTouchMs;
+    private long countedMs;
     private long savedMinutes;
 
     CutOffTime(Disk folder, TokenCache.Worker worker) throws IOException {
@@ -34,11 +35,21 @@ final class CutOffTime {
         savedMinutes = SmallFile.readUnlessDamaged(folder, FILE, FORMAT, Saved.class)
                 .map(Saved::minutes)
                 .orElse(0L);
-        inTouchMs = worker.elapsedMs() - savedMinutes * MINUTE_MS;
+        countedMs = worker.elapsedMs();
+        inTouchMs = countedMs - savedMinutes * MINUTE_MS;
     }
 
-    void end() {
+    synchronized void end() {
         inTouchMs = worker.elapsedMs();
+    }
+
+    /** Decides whether the time since the last call counts. */
+    synchronized void countUnless(boolean nothingWasMissed) {
+        long nowMs = worker.elapsedMs();
+        if (nothingWasMissed) {
+            inTouchMs += nowMs - Math.max(countedMs, inTouchMs);
+        }
+        countedMs = nowMs;
     }
 
     boolean isAMinute() {

@@ -145,9 +145,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     /** Starts to follow the control shard. */
     public void poll() {
-        if (hearsMostOfControl()) {
-            cutOff.end();
-        }
+        cutOff.countUnless(hearsControlStandStill());
         cutOff.save();
         Futures.whenDone(
                 follow().thenCompose(_ -> passOnLostRevocations())
@@ -341,16 +339,23 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return Problem.unavailable("this node doesn't know the token, and can't reach the control shard to ask");
     }
 
-    /** Then no revocation can be committed behind this node's back, whether or not they have a leader. */
-    private boolean hearsMostOfControl() {
+    /**
+     * Whether it hears most of that shard's nodes, and none leads it. Then no revocation is being committed. That says nothing of
+     * earlier ones, and heartbeats may arrive where tokens don't.
+     */
+    private boolean hearsControlStandStill() {
         List<NodeView> heard =
                 nodes.get().stream().filter(view -> view.state() != State.DOWN).toList();
         Set<Integer> ids = heard.stream().map(view -> view.member().id()).collect(Collectors.toSet());
-        return heard.stream()
+        List<ReplicaReport> control = heard.stream()
                 .flatMap(view -> view.replicas().stream())
                 .filter(replica -> replica.shard().equals(ShardId.CONTROL))
-                .map(ReplicaReport::voters)
-                .anyMatch(voters -> 2 * voters.stream().filter(ids::contains).count() > voters.size());
+                .toList();
+        return control.stream().noneMatch(ReplicaReport::leading)
+                && control.stream()
+                        .map(ReplicaReport::voters)
+                        .anyMatch(voters ->
+                                2 * voters.stream().filter(ids::contains).count() > voters.size());
     }
 
     /** The last operator's is refused until there is another. It goes to the back, so that it holds up no other. */

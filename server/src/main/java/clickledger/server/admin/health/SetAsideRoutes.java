@@ -29,6 +29,7 @@ public record SetAsideRoutes(NodeServices node) {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/set-aside", "The rows that each node has set aside, and its latest resend")
+                        .inspectsNodes()
                         .json(SetAsideView.class, _ -> askAll(new SetAside.Read())),
                 Route.post("/v1/set-aside/resend", "Have each node begin to send again what it has set aside")
                         .audited()

@@ -17,6 +17,7 @@ public record UpgradeRoutes(NodeServices node) {
     public List<Route> routes() {
         return List.of(
                 Route.get("/v1/upgrade", "Each node's release, and the format version that the cluster writes")
+                        .inspectsNodes()
                         .json(Upgrade.class, _ -> Upgrade.survey(node)),
                 Route.post("/v1/upgrade/finish", "Write the newest formats that all nodes speak, for good")
                         .audited()

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,13 +97,25 @@ class TokenCacheTest {
 
     /** Learns of a token, loses the control shard's leader, and polls while it hears these of its three nodes. */
     private void passMinutesHearing(int minutes, int... nodes) throws IOException {
+        List<NodeView> views = heard(false, nodes);
+        passMinutesHearing(minutes, () -> views);
+    }
+
+    /** If one leads, it is the first. */
+    private static List<NodeView> heard(boolean oneLeads, int... nodes) {
+        return IntStream.of(nodes)
+                .mapToObj(id -> {
+                    boolean leads = oneLeads && id == nodes[0];
+                    ReplicaReport control = new ReplicaReport(ShardId.CONTROL, leads, leads, 1, 1, List.of(1, 2, 3));
+                    return new NodeView(new Member(id, "", "", ""), Peers.State.CATCHING_UP, List.of(control));
+                })
+                .toList();
+    }
+
+    private void passMinutesHearing(int minutes, Supplier<List<NodeView>> views) throws IOException {
         cache.close();
         Clocked worker = new Clocked();
-        ReplicaReport control = new ReplicaReport(ShardId.CONTROL, false, false, 1, 1, List.of(1, 2, 3));
-        List<NodeView> views = IntStream.of(nodes)
-                .mapToObj(id -> new NodeView(new Member(id, "", "", ""), Peers.State.CATCHING_UP, List.of(control)))
-                .toList();
-        cache = new TokenCache(shards, () -> views, shards.tokenConfig(configDir, adminToken, false), worker);
+        cache = new TokenCache(shards, views, shards.tokenConfig(configDir, adminToken, false), worker);
         leaderHas(token(null));
         cache.refresh().join();
         shards.on(ReadChanges.class, (_, _) -> {
@@ -147,6 +160,27 @@ class TokenCacheTest {
         leaderHas(token(null));
         cache.refresh().join();
         assertThat(cache.identify(SECRET)).isNotNull();
+    }
+
+    @Test
+    void heartbeatsOfALeaderWhoseTokensCannotBeReadProlongNoToken() throws IOException {
+        passMinutesHearing(1, () -> heard(true, 1, 2, 3));
+        assertCannotTell(SECRET);
+
+        passMinutesHearing(60, () -> heard(true, 1, 2, 3));
+        assertThatThrownBy(() -> cache.identifyToIngest(SECRET)).hasMessageContaining("cut off");
+    }
+
+    /** They may have revoked it before they went down. */
+    @Test
+    void nodesThatComeBackWithoutALeaderEndNoCut() throws IOException {
+        List<NodeView> views = new ArrayList<>(heard(false, 1));
+        passMinutesHearing(1, () -> views);
+
+        views.addAll(heard(false, 2, 3));
+        cache.poll();
+
+        assertCannotTell(SECRET);
     }
 
     @Test
