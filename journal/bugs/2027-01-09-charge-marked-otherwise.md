@@ -1,4 +1,4 @@
-# A charge was entered as a credit if its direction's column had another name (open)
+# A charge was entered as a credit if its direction's column had another name
 
 **Found by** the independent check of users' tools, made by a model, from an earlier check's lead. It is what [the fix of K104](2027-01-09-k104-charge-entered-as-credit.md) left.
 
@@ -18,6 +18,12 @@ That held in two runs for each of ten columns: `DC`, `D/C`, `+/-`, `side`, `Dr/C
 | `import`, and the API | `currency_code`, `Cost Currency` or `ccy` of `JPY`; for the API and the Kafka sink also `Currency` | The cost was billed in USD, though `currency` is refused |
 | `credits send`, as a preview | `ccy` of `JPY`; `reversal` of `true` | It would credit the amount in USD |
 
-**A fix to try.** Match a direction's words anywhere in a name, and refuse a name with no letters. Judge a note by its value too: `debit`, `DR`, `D`, `charge` or `-` beside a positive amount, and `retract` beside a void.
+**Fix.** `StrayValue` judges an unknown field by its value, in the API's readers and in the commands. A direction has any number of names but few values, and only one that contradicts the item is refused.
+A file's currency code is sent as its `currency`, for the cluster to judge. [The decision](../decisions/no-field-is-dropped.md#values) has the options.
 
-**Test.** None yet. The script is `known-issues/operator/charge_marked_otherwise.py` in the system tests' resources.
+**Not changed.** The API and the Kafka sink still ignore a click's `currency_code`. A sender that converts its costs and keeps the bid's currency beside them sends the very same bytes, and 0.4.0's manual
+lets it. Refusing those would lose its clicks, in silence behind a shipper. A command refuses aloud, and the file is still there.
+
+**Limit.** The words are English, with the codes of ledgers. `S` for *Soll*, or a posting key of `40`, still passes.
+
+**Tests.** `StrayValueTest`, for both parsers, and new cases in `MoneyColumnsTest`. Those that expect a refusal or a currency failed before. The check's script passes, also with `--control`.

@@ -45,6 +45,19 @@ the scanner now reports the names itself, and learns no layout from such an item
 | Refuse only amounts and trials | A second list, and `Account` would still be dropped from a void that it was meant to narrow. |
 | **Ask `StrayField` in the command** | Chosen. A copy of a click, an export's columns and a direction that agrees with the sign pass. |
 
+## Values
+
+The list of names [failed again](../bugs/2027-01-09-charge-marked-otherwise.md), with ten names for a direction.
+
+| option | result |
+|---|---|
+| More names, matched anywhere | `side` and `action` say nothing by themselves, and `ticket_type` would be refused. |
+| Refuse every unknown field of a credit | The only complete rule. It breaks each program that adds `ticket_id`, as the manual lets it. |
+| Obey the direction | A guess would then move money, where now it only refuses. |
+| **Refuse a whole value that contradicts the item** | Chosen. It caught all ten, and a direction that agrees passes. A note that is just `D` or `BOB` is refused too, aloud. |
+
+A dash counts only under a name for a sign, since it usually means no value. `valid` and `clean` count only under a name such as `verdict`, since vendors also give them as evidence.
+
 ## The other answers
 
 | what misled | now | what lost |

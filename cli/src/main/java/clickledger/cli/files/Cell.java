@@ -1,5 +1,7 @@
 package clickledger.cli.files;
 
+import java.util.List;
+
 /** One value of a row, and how far its spelling can be trusted. */
 record Cell(String text, Form form) {
     enum Form {
@@ -15,8 +17,15 @@ record Cell(String text, Form form) {
         STRAY
     }
 
+    private static final String AND = ", ";
+
     /** For two stray columns with one name. */
     Cell and(Cell other) {
-        return equals(other) ? this : new Cell(text + ", " + other.text, form);
+        return equals(other) ? this : new Cell(text + AND + other.text, form);
+    }
+
+    /** What {@link #and} has joined. */
+    List<String> parts() {
+        return List.of(text.split(AND, -1));
     }
 }

@@ -11,6 +11,7 @@ import clickledger.client.Outcome;
 import clickledger.core.io.Sha256;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.StrayField;
+import clickledger.server.ingest.StrayValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -23,7 +24,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,9 +64,7 @@ public final class CreditUpload {
         }
     }
 
-    private static final Set<String> CREDIT_WORDS = Set.of("credit", "cr");
-    private static final Set<String> CHARGE_WORDS = Set.of("charge", "debit", "dr");
-    private static final Set<String> EXPORTED_PERIODS = Set.of("period", "billing_period");
+    private static final Set<String> EXPORTED = Set.of("period", "billing_period", "author");
 
     private final Defaults defaults;
     private final boolean apply;
@@ -130,7 +128,7 @@ public final class CreditUpload {
                     publicReason == null ? defaults.publicReason() : publicReason,
                     row.optionalWholeNumber("ad_id"),
                     row.optionalDay("service_period"),
-                    row.optionalText("currency"));
+                    row.currency());
         }
 
         @Override
@@ -257,16 +255,17 @@ public final class CreditUpload {
         boolean isExported = row.cells().containsKey("number") && row.cells().containsKey("received_at");
         for (String name : row.strays()) {
             String word = row.text(name);
-            if (isExported && (EXPORTED_PERIODS.contains(name) || (name.equals("type") && word.equals("credit")))) {
+            if (isExported && (EXPORTED.contains(name) || (name.equals("type") && word.equals("credit")))) {
                 continue;
             }
-            if (!StrayField.isDirection(name)) {
-                throw new BadRow(StrayField.refusalOfCredit(name));
+            boolean isContradicted = StrayField.isDirection(name)
+                    ? !StrayValue.of(name, word).agreesWith(amountMicros)
+                    : row.meaningsOf(name).anyMatch(meaning -> meaning.contradicts(amountMicros));
+            if (isContradicted) {
+                throw new BadRow(StrayValue.refusalOfCredit(name, word, amountMicros));
             }
-            if (!(amountMicros < 0 ? CHARGE_WORDS : CREDIT_WORDS).contains(word.toLowerCase(Locale.ROOT))) {
-                throw new BadRow(name + " is " + word + ", but amount_micros is " + amountMicros
-                        + "; it must be positive for a credit and negative for a charge, and that column must say"
-                        + " credit or charge to match, or be left out");
+            if (!StrayField.isDirection(name) && StrayField.spoilsCredit(name)) {
+                throw new BadRow(StrayField.refusalOfCredit(name));
             }
         }
         return amountMicros;

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * Where a CSV file has the fields that are read.
  *
- * @param strays the columns that are {@link WantedFields#isStray stray}
+ * @param strays the columns that {@link WantedFields#mayBeStray may be stray}
  * @param namedWidth the number of columns up to the last column that has a name
  */
 record CsvHeader(
@@ -29,7 +29,7 @@ record CsvHeader(
         List<Integer> strays = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {
             String field = fields.named(names.get(i));
-            if (field == null && fields.isStray(names.get(i))) {
+            if (field == null && fields.mayBeStray(names.get(i))) {
                 strays.add(i);
             }
             Integer earlier = field == null ? null : columns.put(field, i);

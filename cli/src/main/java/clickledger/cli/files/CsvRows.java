@@ -288,7 +288,7 @@ final class CsvRows implements RowSource {
         for (int column : header.strays()) {
             String name = header.names().get(column);
             Cell cell = column < line.values().size() ? cell(name, line.values().get(column)) : null;
-            if (cell != null) {
+            if (cell != null && fields.isStray(name, cell.text())) {
                 cells.merge(name, new Cell(cell.text(), Cell.Form.STRAY), Cell::and);
             }
         }

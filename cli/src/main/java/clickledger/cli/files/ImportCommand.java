@@ -83,7 +83,7 @@ public final class ImportCommand implements Callable<Integer> {
                     row.time("event_time"),
                     row.wholeNumber("cost_micros"),
                     row.optionalText("source"),
-                    row.optionalText("currency"));
+                    row.currency());
         }
 
         @Override

@@ -1,14 +1,19 @@
 package clickledger.cli.files;
 
+import static java.util.Objects.requireNonNull;
+
 import clickledger.server.http.Artifacts;
 import clickledger.server.http.Values;
+import clickledger.server.ingest.StrayValue;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One row's values, read as people write them. What could mean two things is a {@link BadRow}, never a guess. */
@@ -38,6 +43,30 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
+    }
+
+    /** Of a stray column, or of several with that name. */
+    Stream<StrayValue> meaningsOf(String name) {
+        return requireNonNull(cells.get(name)).parts().stream().map(text -> StrayValue.of(name, text));
+    }
+
+    /** A row that has no {@code currency} may have a currency's code in another column. The cluster then judges that. */
+    @Nullable
+    String currency() {
+        if (cells.containsKey("currency")) {
+            return text("currency");
+        }
+        List<String> codes = strays().stream()
+                .flatMap(name -> requireNonNull(cells.get(name)).parts().stream()
+                        .filter(text -> StrayValue.of(name, text) == StrayValue.CURRENCY))
+                .map(code -> code.toUpperCase(Locale.ROOT))
+                .distinct()
+                .toList();
+        if (codes.size() > 1) {
+            throw new BadRow("it names the currencies " + String.join(" and ", codes)
+                    + "; give the one that counts as currency");
+        }
+        return codes.isEmpty() ? null : codes.getFirst();
     }
 
     String text(String field) {

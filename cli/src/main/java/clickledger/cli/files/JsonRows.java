@@ -128,7 +128,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         for (Property property : row) {
             String field = fields.named(property.name);
             if (field == null || (!field.equals(property.name) && has(row, field))) {
-                if (property.value != null && fields.isStray(property.name)) {
+                if (property.value != null && fields.isStray(property.name, property.value.text())) {
                     cells.merge(property.name, new Cell(property.value.text(), Cell.Form.STRAY), Cell::and);
                 }
                 continue;

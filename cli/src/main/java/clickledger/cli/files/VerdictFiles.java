@@ -8,6 +8,7 @@ import clickledger.core.model.ClickIds;
 import clickledger.server.http.ColumnNames;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.StrayField;
+import clickledger.server.ingest.StrayValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -106,7 +107,7 @@ public final class VerdictFiles {
         String ownId = row.optionalText("verdict_id");
         String reason = row.optionalText("reason");
         String publicReason = row.optionalText("public_reason");
-        refuseStrays(row);
+        refuseStrays(row, action);
         Verdict verdict = new Verdict(
                 ownId != null ? ownId : idsOf(file).of(advertiserId, eventTime),
                 clickId,
@@ -119,7 +120,7 @@ public final class VerdictFiles {
     }
 
     /** As the API does. But a row that is a copy of its click has the click's fields, which then neither narrow nor price the void. */
-    private static void refuseStrays(InputRow row) {
+    private static void refuseStrays(InputRow row, Verdict.Action action) {
         List<String> names = row.strays();
         boolean copiesClick = row.cells().containsKey("event_time")
                 && (row.cells().containsKey("received_at")
@@ -129,6 +130,9 @@ public final class VerdictFiles {
                     copiesClick && OF_A_CLICK.contains(ColumnNames.key(name)) ? StrayField.NOTE : StrayField.of(name);
             if (stray.spoilsVerdict(row.cells()::containsKey)) {
                 throw new BadRow(stray.refusal(name));
+            }
+            if (action == Verdict.Action.VOID && row.meaningsOf(name).anyMatch(StrayValue::contradictsAVoid)) {
+                throw new BadRow(StrayValue.refusalOfVoid(name, row.text(name)));
             }
         }
     }

@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import clickledger.server.http.ColumnNames;
 import clickledger.server.ingest.StrayField;
+import clickledger.server.ingest.StrayValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,18 +34,28 @@ final class WantedFields {
         Stream.concat(required.stream(), optional.stream()).forEach(field -> byKey.put(ColumnNames.key(field), field));
     }
 
-    /** Has the rows also hold their {@link Cell.Form#STRAY stray} values. */
+    /** Has the rows hold all {@link Cell.Form#STRAY stray} values that the API may refuse, and not only a cost's currency. */
     WantedFields withStrays() {
         keepsStrays = true;
         return this;
     }
 
+    /** Whether a column that is not read can have a stray value. */
+    boolean mayBeStray(String name) {
+        return keepsStrays || isStrayByName(name);
+    }
+
     /** Asked of a column or property that is not read. */
-    boolean isStray(String name) {
+    boolean isStray(String name, String text) {
+        return isStrayByName(name) || (keepsStrays && StrayValue.of(name, text) != StrayValue.NOTE);
+    }
+
+    private boolean isStrayByName(String name) {
         if (strayByName.size() == MAX_REMEMBERED_NAMES) {
             strayByName.clear();
         }
-        return keepsStrays && strayByName.computeIfAbsent(name, StrayField::spoilsCredit);
+        return strayByName.computeIfAbsent(
+                name, keepsStrays ? StrayField::spoilsCredit : StrayValue::namesCostsCurrency);
     }
 
     /** The field that a column or property of this name holds. */

@@ -36,6 +36,15 @@ class MoneyColumnsTest {
         "type,surcharge,80",
         "Dr/Cr,CR,-80",
         "type,refund,-80",
+        "DC,D,80",
+        "+/-,-,80",
+        "side,debit,80",
+        "side,credit,-80",
+        "Posting Type,debit,80",
+        "debit_flag,true,80",
+        "CdtDbtInd,DBIT,80",
+        "action,charge,80",
+        "reversal,true,80",
         "dry_run,true,80",
         "Amount,0.8,80",
         "period,2027-01-05,80"
@@ -64,6 +73,43 @@ class MoneyColumnsTest {
     void neitherASecondColumnNorATimeOfReceiptHidesADirection() throws IOException {
         assertRefused(CREDITS, "credit_id,advertiser_id,amount_micros,type,type\nc,1,8,debit,credit", "type");
         assertRefused(CREDITS, "credit_id,advertiser_id,amount_micros,type,received_at\nc,1,-8,credit,today", "type");
+        assertRefused(CREDITS, "credit_id,advertiser_id,amount_micros,x,x\nc,1,8,D,C", "x is D");
+    }
+
+    @Test
+    void aDirectionThatAgreesPassesUnderAnyName() throws IOException {
+        String rows = "credit_id,advertiser_id,amount_micros,DC,ticket\na,1,8,C,-\nb,1,-8,D,7";
+        assertThat(run(CREDITS, rows)).as(err.toString()).isZero();
+        assertThat(out.toString()).hasLineCount(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"action_type,retract", "retract,true", "is_fraud,false", "verdict,valid", "%,50", "$,0.10"})
+    void aRowThatSaysItIsNoVoidIsNotVoided(String column, String word) throws IOException {
+        assertRefused("void", "click_id," + column + "\nc," + word, column);
+        assertRefused("void", json("{'click_id':'c','" + column + "':'" + word + "'}"), column);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "currency_code,JPY,true",
+        "Cost Currency,JPY,true",
+        "ccy,jpy,true",
+        "user_currency,JPY,false",
+        "'currency,ccy','USD,JPY',false"
+    })
+    void aCostsCurrencyIsSentForTheClusterToJudge(String column, String code, boolean isSent) throws IOException {
+        String rows =
+                "click_id,advertiser_id,ad_id,event_time,cost_micros," + column + "\nc,1,1,1799150403000,5," + code;
+        assertThat(run("import", rows)).as(err.toString()).isZero();
+        assertThat(out.toString().contains(json("'currency':'JPY'"))).isEqualTo(isSent);
+    }
+
+    @Test
+    void aCreditsCurrencyIsSentUnderAnyName() throws IOException {
+        assertThat(run(CREDITS, "credit_id,advertiser_id,amount_micros,devise\nc,1,8,JPY"))
+                .isZero();
+        assertThat(out.toString()).contains(json("'currency':'JPY'"));
     }
 
     @ParameterizedTest

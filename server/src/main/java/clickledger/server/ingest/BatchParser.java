@@ -48,6 +48,9 @@ final class BatchParser {
     private final int end;
     private final ParsedBatch<?> batch;
 
+    /** Where the latest parser's offsets count from. */
+    private int openedAt;
+
     private BatchParser(Bytes bytes, ParsedBatch<?> batch) {
         body = bytes.array();
         end = bytes.length();
@@ -90,10 +93,10 @@ final class BatchParser {
             JsonToken first = json.nextToken();
             if (first == JsonToken.START_ARRAY) {
                 while (json.nextToken() != JsonToken.END_ARRAY) {
-                    batch.add(batch.reader().read(json));
+                    batch.add(read(json));
                 }
             } else if (first == JsonToken.START_OBJECT) {
-                batch.add(batch.reader().read(json));
+                batch.add(read(json));
             } else {
                 throw Problem.invalid("the body must be a JSON object or an array of them, but it is "
                         + (first == null ? "empty" : FieldReader.kindOf(new ParsedValue(json))));
@@ -124,7 +127,7 @@ final class BatchParser {
             int lastLine = 0;
             while (json.nextToken() != null) {
                 int line = json.getTokenLineNr();
-                String fault = batch.reader().read(json);
+                String fault = read(json);
                 if (line == lastLine || json.getTokenLineNr() != line) {
                     return false;
                 }
@@ -145,14 +148,35 @@ final class BatchParser {
         JsonParser json = open(from, to);
         try (json) {
             json.nextToken();
-            String fault = batch.reader().read(json);
+            String fault = read(json);
             return json.nextToken() == null ? fault : "the item is followed by another value; send one item a line";
         } catch (JacksonException e) {
             return "the item is " + describe(e, json);
         }
     }
 
+    private @Nullable String read(JsonParser json) {
+        return batch.reader().read(json, this::shortTextOf);
+    }
+
+    /** A long string must be skipped, since the parser would refuse to read it. */
+    private String shortTextOf(JsonParser json) {
+        if (json.currentToken() != JsonToken.VALUE_STRING) {
+            return json.currentToken().isScalarValue() ? json.getString() : "";
+        }
+        int quote = openedAt + (int) json.currentTokenLocation().getByteOffset();
+        for (int at = quote + 1;
+                at < Math.min(end, quote + StrayValue.MAX_JSON_BYTES);
+                at += body[at] == '\\' ? 2 : 1) {
+            if (body[at] == '"') {
+                return json.getString();
+            }
+        }
+        return "";
+    }
+
     private JsonParser open(int from, int to) {
+        openedAt = from;
         return JSON.createParser(ObjectReadContext.empty(), body, from, to - from);
     }
 

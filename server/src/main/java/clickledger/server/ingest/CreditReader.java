@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.credits.Credit;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads credits and charges. They all go to the control shard, so they share one key. */
@@ -21,6 +23,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     private static final int PUBLIC_REASON = 5;
     private static final int AD_ID = 6;
     private static final int SERVICE_PERIOD = 7;
+    private static final int CURRENCY = 8;
     private static final int MAX_WORD_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
@@ -35,6 +38,9 @@ final class CreditReader extends ItemReader<CreditPart> {
     private long adId;
     private int servicePeriod;
     private @Nullable String stray;
+
+    /** The item's unknown fields, by what their values say. */
+    private final Map<StrayValue, Map.Entry<String, String>> said = new EnumMap<>(StrayValue.class);
 
     CreditReader(String currency) {
         super(FIELDS);
@@ -75,10 +81,15 @@ final class CreditReader extends ItemReader<CreditPart> {
     void beginItem() {
         super.beginItem();
         stray = null;
+        said.clear();
     }
 
     @Override
-    void addUnknown(String name) {
+    void addUnknown(String name, String text) {
+        StrayValue meaning = StrayValue.of(name, text);
+        if (meaning != StrayValue.NOTE && !text.equalsIgnoreCase(currency)) {
+            said.putIfAbsent(meaning, Map.entry(name, text));
+        }
         if (stray == null && spoils.of(name)) {
             stray = name;
         }
@@ -87,7 +98,21 @@ final class CreditReader extends ItemReader<CreditPart> {
     @Override
     @Nullable
     String faultOfWhole() {
-        return stray == null ? null : StrayField.refusalOfCredit(stray);
+        if (stray != null) {
+            return StrayField.refusalOfCredit(stray);
+        }
+        for (var field : said.entrySet()) {
+            String name = field.getValue().getKey();
+            String text = field.getValue().getValue();
+            if (field.getKey().contradicts(amountMicros)) {
+                return StrayValue.refusalOfCredit(Values.quote(name), text, amountMicros);
+            }
+            if (field.getKey() == StrayValue.CURRENCY && !has(CURRENCY)) {
+                return Values.quote(name) + " is " + text + ", but this cluster bills in " + currency
+                        + " and converts nothing; if the amount is in " + currency + ", say so with currency";
+            }
+        }
+        return null;
     }
 
     @Override

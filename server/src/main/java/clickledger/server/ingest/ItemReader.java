@@ -2,6 +2,7 @@ package clickledger.server.ingest;
 
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -52,14 +53,15 @@ abstract class ItemReader<P extends ItemGroup> {
         return false;
     }
 
-    void addUnknown(String name) {}
+    /** @param text as {@link JsonValue#text}. It is empty for an object or an array, and may be for a long string */
+    void addUnknown(String name, String text) {}
 
     final FieldNames names() {
         return names;
     }
 
     /** Reads the value that starts at the parser's present token, to its end, and tells what is wrong with it. */
-    final @Nullable String read(JsonParser json) {
+    final @Nullable String read(JsonParser json, Function<JsonParser, String> textOfUnknown) {
         JsonValue value = new ParsedValue(json);
         if (!json.isExpectedStartObjectToken()) {
             String kind = FieldReader.kindOf(value);
@@ -77,7 +79,7 @@ abstract class ItemReader<P extends ItemGroup> {
                 addField(field, value);
             } else if (judgesUnknownFields() && token != JsonToken.PROPERTY_NAME && token != JsonToken.VALUE_NULL) {
                 // An unknown name and its value come in two steps.
-                addUnknown(json.currentName());
+                addUnknown(json.currentName(), textOfUnknown.apply(json));
             }
             if (token.isStructStart()) {
                 json.skipChildren();

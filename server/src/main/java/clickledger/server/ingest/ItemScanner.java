@@ -14,7 +14,6 @@ import tools.jackson.core.ObjectReadContext;
  * plain string that it found.
  */
 final class ItemScanner implements JsonValue {
-
     private final byte[] body;
     private final int end;
     private final JsonBytes json;
@@ -112,18 +111,34 @@ final class ItemScanner implements JsonValue {
             int value = field == FieldNames.UNKNOWN
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));
-            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && value < end) {
-
-                addUnknown(name + 1, value);
+            int stop = scanValue(field, value);
+            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && stop <= end) {
+                addUnknown(name + 1, value, stop);
             }
-            at = json.skipBlanks(scanValue(field, value));
+            at = json.skipBlanks(stop);
         } while (json.byteAt(at) == ',');
         return json.byteAt(at) == '}' ? at + 1 : json.declined;
     }
 
-    private void addUnknown(int name, int value) {
+    private void addUnknown(int name, int value, int stop) {
         if (json.byteAt(value) != 'n') {
-            reader.addUnknown(new String(body, name, json.skipPlainText(name) - name, ISO_8859_1));
+            reader.addUnknown(new String(body, name, json.skipPlainText(name) - name, ISO_8859_1), textOf(value, stop));
+        }
+    }
+
+    private String textOf(int start, int stop) {
+        if (body[start] == '{' || body[start] == '[' || stop - start > StrayValue.MAX_JSON_BYTES) {
+            return "";
+        }
+        if (body[start] != '"') {
+            return new String(body, start, stop - start, ISO_8859_1);
+        }
+        if (json.skipPlainText(start + 1) == stop - 1) {
+            return new String(body, start + 1, stop - start - 2, ISO_8859_1);
+        }
+        try (JsonParser parser = BatchParser.JSON.createParser(ObjectReadContext.empty(), body, start, stop - start)) {
+            parser.nextToken();
+            return parser.getString();
         }
     }
 

@@ -42,6 +42,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     /** The item's first unknown field of each kind. */
     private final Map<StrayField, String> strays = new EnumMap<>(StrayField.class);
 
+    private @Nullable String refusalOfVoid;
     private String verdictId = "";
     private Action action = Action.VOID;
     private String reason = "";
@@ -81,10 +82,14 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     void beginItem() {
         super.beginItem();
         strays.clear();
+        refusalOfVoid = null;
     }
 
     @Override
-    void addUnknown(String name) {
+    void addUnknown(String name, String text) {
+        if (refusalOfVoid == null && StrayValue.of(name, text).contradictsAVoid()) {
+            refusalOfVoid = StrayValue.refusalOfVoid(name, text);
+        }
         strays.putIfAbsent(kinds.of(name), name);
     }
 
@@ -101,7 +106,10 @@ final class VerdictReader extends ItemReader<VerdictPart> {
                 return stray.getKey().refusal(stray.getValue());
             }
         }
-        return action == Action.VOID ? VerdictTexts.faultOfVoidId(verdictId) : null;
+        if (action != Action.VOID) {
+            return null;
+        }
+        return refusalOfVoid != null ? refusalOfVoid : VerdictTexts.faultOfVoidId(verdictId);
     }
 
     @Override

@@ -1,0 +1,152 @@
+package clickledger.server.ingest;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import clickledger.server.http.Values;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * What the value of an unknown field says about money. A direction's column has any number of names, but few values, so this
+ * catches what {@link StrayField} can't. Only a whole value counts, so a sentence is always a note. It is asked of every such field,
+ * and so only looks words up.
+ */
+public enum StrayValue {
+    CREDIT("+ c cr crd crdt cred credit credits creditmemo creditnote"),
+    CHARGE(
+            "- \u2212 d db dr dbt dbit deb debit débit debits debitmemo debitnote charge charges surcharge negative minus"),
+    /** It takes something back, so it is neither a credit nor a void. */
+    UNDOING("retract retracted retraction unvoid undo revert reverted reverse reversed reversal reinstate reinstated"),
+    /** It finds for the click. */
+    ACQUITTAL("notfraud nofraud falsepositive"),
+    /** A number under a bare {@code %} or {@code $}. */
+    SHARE(""),
+    CURRENCY(""),
+    NOTE("");
+
+    /** No longer value is more than a note. */
+    private static final int MAX_CHARACTERS = 24;
+
+    /** With its quotes, and an escape for each character. */
+    static final int MAX_JSON_BYTES = 2 + 6 * MAX_CHARACTERS;
+
+    private static final Map<String, StrayValue> BY_WORD = new HashMap<>();
+    private static final Set<String> YES = Set.of("true", "yes", "y", "t", "x", "1");
+    private static final Set<String> NO = Set.of("false", "no", "n", "f", "0");
+
+    /** These are as often evidence, as in {@code captcha: valid}, so they count only under a name for the finding. */
+    private static final Set<String> HONEST = Set.of("valid", "legit", "legitimate", "clean", "genuine", "human");
+
+    private static final Set<String> FINDINGS = Set.of("verdict", "decision", "classification", "label", "outcome");
+    private static final Set<String> GUILT = Set.of("fraud", "fraudulent", "invalid", "ivt");
+    private static final Set<String> CURRENCY_CODES = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(toUnmodifiableSet());
+    private static final Pattern COSTS_CURRENCY =
+            Pattern.compile("(cost|price|cpc|charge|billing|amount)?(iso)?(currency|curr?|ccy)(iso)?(code|cd)?");
+
+    static {
+        for (StrayValue meaning : values()) {
+            Stream.of(meaning.words.split(" ", -1))
+                    .filter(word -> !word.isEmpty())
+                    .forEach(word -> BY_WORD.put(word, meaning));
+        }
+    }
+
+    private final String words;
+
+    StrayValue(String words) {
+        this.words = words;
+    }
+
+    /** The text is a string's content, or how a number or a boolean is written. */
+    public static StrayValue of(String name, String text) {
+        if (text.isEmpty() || text.length() > MAX_CHARACTERS || name.equalsIgnoreCase("note")) {
+            return NOTE;
+        }
+        if (name.length() == 1
+                && (name.equals("%") || Character.getType(name.charAt(0)) == Character.CURRENCY_SYMBOL)) {
+            return SHARE;
+        }
+        String word = text.length() == 1 ? text.toLowerCase(Locale.ROOT) : word(text);
+        if (YES.contains(word) || NO.contains(word)) {
+            return ofFlag(subject(name), YES.contains(word));
+        }
+        if (HONEST.contains(word) && FINDINGS.contains(subject(name))) {
+            return ACQUITTAL;
+        }
+        if (word.equals("-") && !namesASign(subject(name))) {
+            return NOTE;
+        }
+        return BY_WORD.getOrDefault(word, isCurrency(name, text) ? CURRENCY : NOTE);
+    }
+
+    /** Elsewhere a dash stands for an empty value. */
+    private static boolean namesASign(String subject) {
+        return subject.isEmpty() || subject.endsWith("sign") || subject.contains("minus");
+    }
+
+    private static boolean isCurrency(String name, String text) {
+        return text.length() == 3
+                && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT))
+                && ((CURRENCY_CODES.contains(text) && !text.equals("ALL")) || namesCostsCurrency(name));
+    }
+
+    /** A flag's name is its value, as in {@code debit_flag} and {@code is_fraud}. */
+    private static StrayValue ofFlag(String subject, boolean isSet) {
+        if (isSet ? HONEST.contains(subject) : GUILT.contains(subject)) {
+            return ACQUITTAL;
+        }
+        return isSet && subject.length() > 1 ? BY_WORD.getOrDefault(subject, NOTE) : NOTE;
+    }
+
+    private static String subject(String name) {
+        String word = word(name);
+        int end = word.length() - (word.endsWith("flag") ? 4 : word.endsWith("indicator") ? 9 : 0);
+        return word.substring(word.startsWith("is") ? 2 : 0, end);
+    }
+
+    private static String word(String text) {
+        StringBuilder word = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isLetterOrDigit(text.charAt(i))) {
+                word.append(Character.toLowerCase(text.charAt(i)));
+            }
+        }
+        return word.toString();
+    }
+
+    /** A click's other currencies, such as {@code user_currency}, say nothing of its cost. */
+    public static boolean namesCostsCurrency(String name) {
+        return COSTS_CURRENCY.matcher(word(name)).matches();
+    }
+
+    public boolean agreesWith(long amountMicros) {
+        return this == (amountMicros < 0 ? CHARGE : CREDIT);
+    }
+
+    public boolean contradicts(long amountMicros) {
+        return this == SHARE || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING);
+    }
+
+    public boolean contradictsAVoid() {
+        return this == UNDOING || this == ACQUITTAL || this == SHARE;
+    }
+
+    public static String refusalOfCredit(String shownName, String text, long amountMicros) {
+        return shownName + " is " + text + ", but amount_micros is " + amountMicros
+                + ", which alone counts, and is positive for a credit and negative for a charge; if that field is only a note,"
+                + " call it note";
+    }
+
+    public static String refusalOfVoid(String name, String text) {
+        return Values.quote(name) + " is " + Values.quote(text)
+                + ", but this would void the whole click; to take a void back,"
+                + " set action to retract, and if that field is only a note, call it note";
+    }
+}

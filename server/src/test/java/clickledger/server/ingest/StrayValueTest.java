@@ -1,0 +1,135 @@
+package clickledger.server.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.core.model.ShardMap;
+import clickledger.server.http.Bytes;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An item is refused if an unknown field's value says that it means something else, whichever parser reads it. */
+class StrayValueTest {
+    private static final String CREDIT = "'credit_id':'a','advertiser_id':17,'kind':'pricing','reason':'why'";
+    private static final String VERDICT = "'verdict_id':'v','click_id':'c'";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'DC':'D'",
+                "'+/-':'-'",
+                "'side':'debit'",
+                "'Dr/Cr Indicator':'DR'",
+                "'adjustment_type':'charge'",
+                "'debit_flag':true",
+                "'CdtDbtInd':'DBIT'",
+                "'x':'Debit Memo'",
+                "'sens':'Débit'",
+                "'x':'\\u0044r.'",
+                "'reversal':'Y'"
+            })
+    void whatSaysChargePassesOnlyBesideANegativeAmount(String field) {
+        assertThat(faultOfCredit(25, field)).contains("negative for a charge");
+        assertThat(faultOfCredit(-25, field)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'DC':'C'", "'+/-':'+'", "'side':'Credit'"})
+    void whatSaysCreditIsRefusedBesideANegativeAmount(String field) {
+        assertThat(faultOfCredit(-25, field)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'side':'credit'",
+                "'ticket':'-'",
+                "'note':'debit'",
+                "'memo':'debit card fee was wrong'",
+                "'debit_flag':false",
+                "'region':'ALL'",
+                "'ccy':'usd'",
+                "'approver':'BOB','currency':'USD'",
+                "'details':{'side':'debit'}"
+            })
+    void aCreditsNotesPass(String field) {
+        assertThat(faultOfCredit(25, field)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'ccy':'jpy'", "'devise':'JPY'", "'a':'USD','b':'JPY'"})
+    void aCreditInAnotherCurrencyIsRefused(String field) {
+        assertThat(faultOfCredit(25, field)).contains("bills in USD");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'action_type':'retract'",
+                "'x':'Undo'",
+                "'retract':true",
+                "'is_fraud':false",
+                "'verdict':'valid'",
+                "'%':50",
+                "'$':0.10"
+            })
+    void whatSaysNoVoidRefusesAVoidAndNoRetraction(String field) {
+        assertThat(faultOfVerdict("void", field)).contains("would void the whole click");
+        assertThat(faultOfVerdict("retract", field)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'action_type':'void'",
+                "'retract':false",
+                "'is_fraud':true",
+                "'is_bot':false",
+                "'captcha':'valid'",
+                "'reverse_dns':true",
+                "'confidence %':97",
+                "'grade':'D'"
+            })
+    void aVendorsEvidencePasses(String field) {
+        assertThat(faultOfVerdict("void", field)).isNull();
+    }
+
+    @Test
+    void aNoteMayBeLongerThanAValueThatIsRead() {
+        String note = "'trace':'\\'" + "x".repeat(100_000) + "'";
+        assertThat(faultOfVerdict("void", note)).isNull();
+        assertThat(faultOfVerdict("void", note + ",'x':'undo'")).contains("would void");
+    }
+
+    private static @Nullable String faultOfCredit(long micros, String field) {
+        return faultOf(() -> new CreditReader("USD"), CREDIT + ",'amount_micros':" + micros + "," + field);
+    }
+
+    private static @Nullable String faultOfVerdict(String action, String field) {
+        return faultOf(() -> new VerdictReader("vendor"), VERDICT + ",'action':'" + action + "'," + field);
+    }
+
+    /** The scanner reads it alone. After a line that it declines Jackson does, with the whole body or item by item. */
+    private static @Nullable String faultOf(Supplier<ItemReader<?>> readers, String fields) {
+        String item = "{" + fields.replace('\'', '"') + "}\n";
+        List<String> faults = Stream.of("", "7\n", "{ not JSON\n")
+                .map(before -> lastFault(readers.get(), before + item))
+                .distinct()
+                .toList();
+        assertThat(faults).hasSize(1);
+        return faults.getFirst().isEmpty() ? null : faults.getFirst();
+    }
+
+    private static String lastFault(ItemReader<?> reader, String lines) {
+        ParsedBatch<?> batch = new ParsedBatch<>(reader, ShardMap.initial(1, 1), 0);
+        BatchParser.parse(Bytes.of(lines.getBytes(UTF_8)), BodyFormat.NDJSON, batch);
+        return batch.parts().isEmpty()
+                ? String.valueOf(batch.invalid().getLast().detail())
+                : "";
+    }
+}
