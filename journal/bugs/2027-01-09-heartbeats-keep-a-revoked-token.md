@@ -18,6 +18,6 @@ Hearing those nodes doesn't show that they have committed nothing new.
 **Limit.** If the shard loses its leader within the minute, and its replicas can't be read either, the rest of the minute waits for the next leader. To count that time would stop all clicks whenever the control shard is down on nodes that are up.
 
 **From the same commit.** A minute after the control shard died, `set-aside list` and `upgrade status` got 503, where 0.4.0 answered for an hour. Their two routes only show the nodes' own state, and have that hour again.
-They are not diagnosis, which a revoked token could ask for without end.
+They are not diagnosis, which a revoked token could ask for without end. Both commands answered 72 s after that shard's only node was killed.
 
 **Tests.** `heartbeatsOfALeaderWhoseTokensCannotBeReadProlongNoToken` and `nodesThatComeBackWithoutALeaderEndNoCut` in `TokenCacheTest`, and `CutOffRoutesTest.anOperatorCanStillInspectTheNodesButNotChangeThem`. All failed before. The check's script passes, also with `--control`.
