@@ -15,6 +15,9 @@ A shard with steady clicks was not affected.
 the checkpoint, and its request was the same as a backup's, so waiting for it could have held both up. It now says so in `SaveCheckpoint`, and any other request waits for a start as for a warming.
 The ten minutes count from the first request, since each new backup used to begin them again. Until `upgrade finish` no request can be told apart, and the 20 s stand.
 
+That first version also waited ten minutes for a replica whose every start fails, which `SpreadingStateTest.aSoundReplicaThatServesAloneGivesItsBackupAndServesOn` caught in a whole run of the tests.
+A replica that has failed twice since it last served now reports that, and nobody waits for it.
+
 To go by whether the other replica reports an applied entry needs no new format, but misses one that is fetching or repairing files, which takes longest. It was not built.
 
 **Tests.** In `StoringReplicaTest`, `aBackupDoesNotRestartTheOnlyWarmReplicaWhileAnotherWarms` and `norWhileOneIsDownAndTheOtherStarts`, which were both marked as expected to fail. They now also demand the checkpoint once the other is ready.

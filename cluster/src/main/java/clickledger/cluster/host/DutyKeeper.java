@@ -128,7 +128,8 @@ final class DutyKeeper {
                 report.appliedIndex(),
                 status.voterNodes(),
                 now == Duty.STORING,
-                now == Duty.WARMING);
+                now == Duty.WARMING,
+                false);
     }
 
     /** Answers {@link Compute}. */

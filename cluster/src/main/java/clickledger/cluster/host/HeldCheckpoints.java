@@ -121,7 +121,7 @@ final class HeldCheckpoints {
     }
 
     private boolean isComing(ReplicaReport other) {
-        return other.warming() || (!other.serving() && !holdsUpAStart);
+        return other.warming() || (!other.serving() && !other.failing() && !holdsUpAStart);
     }
 
     private CompletableFuture<Done> storeNewestDue() {

@@ -44,6 +44,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +79,8 @@ final class ReplicaKeeper implements FileSource.Holder {
 
     /** The event that the life is taking, and those that this has caused. */
     private final Queue<Event> events = new ArrayDeque<>();
+
+    private final AtomicInteger failuresSinceServing = new AtomicInteger();
 
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaInstance instance;
@@ -225,6 +228,10 @@ final class ReplicaKeeper implements FileSource.Holder {
         });
         if (report.serving()) {
             inTransit = false;
+            failuresSinceServing.set(0);
+        } else if (failuresSinceServing.get() > 1
+                && services.peers().directory().allows(FormatGate.CHECKPOINT_FOR_START)) {
+            report = report.asFailing();
         }
         return inTransit ? Optional.empty() : Optional.of(report);
     }
@@ -439,6 +446,7 @@ final class ReplicaKeeper implements FileSource.Holder {
 
         @Override
         public void reportFailure() {
+            failuresSinceServing.incrementAndGet();
             services.incidents().replicaFailed();
         }
 

@@ -10,6 +10,7 @@ import java.util.List;
  * @param serving false while it starts, catches up or is repaired
  * @param leading true once it leads and can take requests
  * @param voters the nodes that vote in its group, as far as it knows
+ * @param failing whether it has failed more than once since it last served, so that nobody should wait for its start
  */
 public record ReplicaReport(
         ShardId shard,
@@ -19,11 +20,12 @@ public record ReplicaReport(
         long appliedIndex,
         List<Integer> voters,
         @Since(3) boolean storing,
-        @Since(3) boolean warming) {
+        @Since(3) boolean warming,
+        @Since(4) boolean failing) {
 
     public ReplicaReport(
             ShardId shard, boolean serving, boolean leading, long term, long appliedIndex, List<Integer> voters) {
-        this(shard, serving, leading, term, appliedIndex, voters, false, false);
+        this(shard, serving, leading, term, appliedIndex, voters, false, false, false);
     }
 
     public Duty duty() {
@@ -36,6 +38,10 @@ public record ReplicaReport(
     }
 
     public ReplicaReport notServing() {
-        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming);
+        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, failing);
+    }
+
+    public ReplicaReport asFailing() {
+        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, true);
     }
 }

@@ -18,7 +18,7 @@ public enum FormatGate {
     SET_ASIDE(3),
     /** Replicas beyond those that must compute only store the log. */
     STORING_REPLICAS(3),
-    /** A replica that asks for a checkpoint says that it can't start without one. Until then any request may be such. */
+    /** A replica that asks for a checkpoint says that it can't start without one, and one whose starts fail says that. */
     CHECKPOINT_FOR_START(4),
 
     // The nodes and their shards
