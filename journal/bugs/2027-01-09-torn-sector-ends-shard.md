@@ -32,13 +32,14 @@ But the replicas write the same entry at the same moment, and are often on the s
 |---|---|
 | Only keep the records of a torn sector that pass their own checksums | A disk may garble the whole block. And over a recycled file, an old record can pass for a new one |
 | Write the tail to two blocks in turn | It wastes no room, but records would move while readers hold their offsets. It needs a new format, which protects nothing before `upgrade finish` |
-| Take an I/O error in the last block for a tear | An error that passes would cut confirmed records off on every node, since marks lag by a second. A [narrower rule](2027-01-09-unreadable-torn-block-ends-shard.md) was built later |
+| Take an I/O error in the last block for a tear | An error that passes would cut confirmed records off on every node, since marks lag by a second |
 
 **Cost.** A sync takes 2 KiB more of its file on average, and an idle click log grows by 8 KiB a second. The disk writes no more than before, since it wrote whole blocks anyway. Trimming now counts 4 KiB for each entry, so
 that a log's size keeps its bounds; an idle one keeps a quarter as many entries. Garbage in the very last sync now looks torn, and is caught by the marks, as a lost sector there always was.
 
 **What is left.**
 
+- A disk whose torn block gives an I/O error still costs that log its vote, and `lost-disks-are-gone` can't go on from a retired log.
 - A tear that leaves exactly one wrong bit counts as damage.
 - Plain segments, which are written until the upgrade from 0.3.0 is finished, have their last block written again. So do file systems with blocks over 4 KiB.
 

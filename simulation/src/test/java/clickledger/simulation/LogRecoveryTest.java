@@ -13,6 +13,7 @@ import clickledger.raft.Base;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ class LogRecoveryTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "INTACT_DISK_IS_BELIEVED")
     void aShardResumesThoughPowerCutsLeaveTornBlocksUnreadableOnAllItsDisks() {
         Runs.all(
                 LongStream.range(0, Integer.getInteger("simulation.schedules", 30))

@@ -183,9 +183,6 @@ record ShardLogs(Disk data, MarkFile marks, BootMarks bootMarks, int node, Shard
             if (objection.isEmpty()) {
                 return log;
             }
-            if (log.readError().isPresent()) {
-                throw log.readError().get();
-            }
             problem = objection.get();
         } catch (UnreadableException e) {
             problem = String.valueOf(e.getMessage());

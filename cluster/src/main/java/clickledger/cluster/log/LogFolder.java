@@ -78,9 +78,6 @@ public record LogFolder(Disk disk, String path) {
         SegmentReader reader = new SegmentReader();
         for (Segment segment : segments(_ -> {})) {
             Segment.Content content = reader.read(segment);
-            if (content.badBlock() != null) {
-                throw content.badBlock().error();
-            }
             SegmentScan scan = content.scan();
             hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
             for (int start : scan.starts()) {

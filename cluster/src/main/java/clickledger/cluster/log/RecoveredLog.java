@@ -36,9 +36,6 @@ public final class RecoveredLog {
     /** What {@link #sync} is to write back. */
     private final Map<Segment, LoneBit> lostBits = new LinkedHashMap<>();
 
-    /** {@link #sync} writes these files anew, so that no reader meets the error, and the block never comes back. */
-    private final Map<Segment, BadBlock> badBlocks = new LinkedHashMap<>();
-
     /** Damaged spares, and files in which a crash came before the first record was durable. Their sectors would pass for those of the next writer. */
     private final List<Segment> unbegun = new ArrayList<>();
 
@@ -101,24 +98,9 @@ public final class RecoveredLog {
         return state.ballot.term() > 0 && state.nextIndex > 0;
     }
 
-    /** A read error that was taken for a torn write. If the log misses a mark, it was damage after all. */
-    public Optional<UnreadableException> readError() {
-        return badBlocks.values().stream().map(BadBlock::error).findFirst();
-    }
-
     /** Makes it durable as it was read: a killed process may have written records that it never synced, and they will count. */
     public void sync() throws IOException {
         Disk disk = folder.disk();
-        for (Map.Entry<Segment, BadBlock> bad : badBlocks.entrySet()) {
-            BadBlock block = bad.getValue();
-            LOG.warn(
-                    "{}, in the block at byte {}. No record is known to be lost, so it counts as a write that was cut short",
-                    block.error().getMessage(),
-                    block.offset());
-            if (!unbegun.contains(bad.getKey())) {
-                disk.replace(bad.getKey().path(), block.file());
-            }
-        }
         for (Segment segment : unbegun) {
             disk.delete(segment.path());
         }
@@ -150,9 +132,6 @@ public final class RecoveredLog {
         Segment.Content content = reader.read(segment);
         byte[] file = content.records();
         SegmentScan scan = content.scan();
-        if (content.badBlock() != null) {
-            badBlocks.put(segment, content.badBlock());
-        }
         Optional<LoneBit> lost = !segment.isInSectors && scan.tail() == SegmentScan.Tail.UNFINISHED
                 ? LoneBit.lostBy(file, scan.soundBytes(file))
                 : Optional.empty();

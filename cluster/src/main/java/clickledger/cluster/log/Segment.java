@@ -55,16 +55,9 @@ final class Segment {
         }
     }
 
-    /**
-     * @param isUnused whether it is a spare, to which nothing has been written under its present name
-     * @param badBlock one that a power cut may have torn, since no later sync vouches for it
-     */
-    record Content(
-            byte[] records,
-            SegmentScan scan,
-            boolean isUnused,
-            @Nullable BadBlock badBlock) {
-        static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true, null);
+    /** @param isUnused whether it is a spare, to which nothing has been written under its present name */
+    record Content(byte[] records, SegmentScan scan, boolean isUnused) {
+        static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true);
     }
 
     Segment(
@@ -135,18 +128,15 @@ final class Segment {
             }
         }
         try {
-            return contentOf(read(0, Integer.MAX_VALUE), null);
+            return contentOf(read(0, Integer.MAX_VALUE));
         } catch (UnreadableException e) {
-            if (!isInSectors) {
-                throw e;
-            }
-            if (scanHead().filter(head -> !head.isUsed() && head.isReusable()).isPresent()) {
+            if (isInSectors
+                    && scanHead()
+                            .filter(head -> !head.isUsed() && head.isReusable())
+                            .isPresent()) {
                 return Content.OF_SPARE;
             }
-            return BadBlock.find(disk, path(), e)
-                    .map(block -> contentOf(block.file(), block))
-                    .filter(content -> content.scan().tail() != SegmentScan.Tail.DAMAGED)
-                    .orElseThrow(() -> e);
+            throw e;
         }
     }
 
@@ -159,9 +149,9 @@ final class Segment {
         }
     }
 
-    private Content contentOf(byte[] file, @Nullable BadBlock badBlock) {
+    private Content contentOf(byte[] file) {
         if (!isInSectors) {
-            return new Content(file, SegmentScan.of(file), false, null);
+            return new Content(file, SegmentScan.of(file), false);
         }
         Sectors.Scan sectors = Sectors.scan(file, number);
         hasBadSector = !sectors.isReusable();
@@ -170,8 +160,7 @@ final class Segment {
         return new Content(
                 records,
                 sectors.isDamaged() ? new SegmentScan(scan.starts(), SegmentScan.Tail.DAMAGED) : scan,
-                !sectors.isUsed(),
-                badBlock);
+                !sectors.isUsed());
     }
 
     /** Fails unless all that was synced is still sound. Gives how many bytes it read. */
