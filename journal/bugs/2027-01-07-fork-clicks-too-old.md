@@ -1,4 +1,7 @@
-# After a fork, clicks that are over a day old are not billed (open)
+# After a fork, clicks that are over a day old were not billed
+
+**Fixed** since, for 14 days: `set-aside resend` stores such a click as a [backfill](../../docs/backfill.md). `ForkTest.clicksThatAreOverADayOldAreBilledAsABackfill` shows that.
+Older clicks are [listed for the operator](../../docs/set-aside.md#what-is-left). The rest of this page tells of the attempts before there were backfills.
 
 **Found by** a reading of the fix for [a machine that was put back](2027-01-07-machine-put-back.md), made by a model, and shown in the simulation.
 
@@ -6,7 +9,7 @@
 
 **Cause.** A rescued row gets a new stamp, and a click is valid only within 24 h of its stamp.
 
-**Not fixed.** Two attempts were written and run, and failed. They don't show that no fix is possible.
+**Not fixed then.** Two attempts were written and run, and failed. They don't show that no fix is possible.
 
 **The first attempt.** A confirmed attempt that is too old at its rescue carries its first stamp behind its `source`, padded beyond the 128 characters that a sender may give.
 So the log, the archive and its digest need no new format. The fast path, the model and the recount's SQL each take such a row for valid.
@@ -50,4 +53,4 @@ The last two would turn a shortfall that is reported into charges that are wrong
 
 **What changed.** The leader now looks for such an attempt's id around its first stamp. So the number in `status` leaves out the clicks that senders have repeated in time.
 
-**Test.** `ForkTest.alsoIfTheWitnessIsAwayForOverADay`, expected to fail.
+**Test.** `ForkTest.alsoIfTheWitnessIsAwayForOverADay` was expected to fail, and is gone.

@@ -1,6 +1,6 @@
-# A fork loses a confirmed void with no time, if it is the last entry (open)
+# A fork lost a confirmed void with no time, if it was the last entry
 
-Superseded by [rows that are set aside](../decisions/set-aside.md).
+**Fixed** by [rows that are set aside](../decisions/set-aside.md). Nothing is stored again after an ordinary failover, so an operator's resend may give such a void its click's time.
 
 **Found by** an independent reading of the changed tests, made by a model. A test's expectation had been changed from one billed click to two.
 
@@ -23,4 +23,4 @@ The third attempt cured that retry: the shard noted that it had given the time, 
 **Not tried.** A replica that drops an earlier entry too knows of a fork, and could add the time only then. That would leave the void that is the only lost entry, as in the test.
 For that one, the rules of counting would have to keep the time apart from what a retry is compared with.
 
-**Test.** `SalvageTest.alsoIfThatVoidIsTheLastEntry` is expected to fail.
+**Test.** `ResentRowsTest.alsoIfThatVoidIsTheLastEntry`, which was expected to fail.

@@ -1,4 +1,6 @@
-# A fork beside a node of the earlier release stops the shards (open)
+# A fork beside a node of the earlier release stopped the shards
+
+**Gone** since [format version 1 is never served](../decisions/format-1-is-only-read.md): no node serves beside one of that release. `FormatOneTest` shows that.
 
 **Found by** the independent check of the operator's fixes, made by a model.
 
@@ -32,4 +34,4 @@ An old witness with no checkpoint doesn't know after its start what it had commi
 
 Each risks confirmed clicks, or a plain upgrade, to shorten a stop that upgrading one node ends. The runbook now says so.
 
-**Test.** `ForkTest.alsoWhileANodeRunsTheEarlierRelease` is expected to fail. It shows the second case, with a node that says that it runs the earlier release. The rest needs that release's code, which the build lacks.
+**Test.** `ForkTest.alsoWhileANodeRunsTheEarlierRelease` was expected to fail, and is gone. It showed the second case, with a node that says that it runs the earlier release. The rest needs that release's code, which the build lacks.

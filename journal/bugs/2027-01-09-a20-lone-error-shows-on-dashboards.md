@@ -16,7 +16,7 @@ A test demanded that the wrong cost was shown.
 | The leader misses a duplicate. Followers take its lookups from the log, and [repeating them failed](2027-01-07-believed-leader.md) | `BelievedLeaderTest.norIsItShown` |
 | The leader sums a batch wrongly. Followers compare the changes before they are summed. No fix was tried | `aLeadersWrongSumOfABatchIsNotShown` |
 | All replicas forget a void. The wrong figure can't be avoided, but its going below zero could | `norDoesOneThatAllReplicasForget` |
-| The leader errs in replaying entries that all others have left behind, or delivers a batch from a checkpoint. No fix was tried | None; it is known from the code |
+| The leader errs in replaying entries that all others have left behind, or delivers a batch from a checkpoint. No fix was tried | `DigestTableTest.anOutputIsNotShownUncomparedThoughAllOthersHaveStartedPastIt`; none for the checkpoint |
 
 **Tests.** `BelievedLeaderTest.aWrongEntryOfTheOnlyReplicaThatServesIsNeverShown` and `whileFollowersApplyNothingAClickIsConfirmedAndShowsOnceTheyGoOn` fail without the fix. They replace the two that demanded
 that a lone leader's result is shown. `withAnyOneNodeDownAClickIsConfirmedAndShown` guards availability, and `DigestTableTest` has the rule.

@@ -28,7 +28,7 @@ The first try changed only the second of these, and its test still failed.
 
 - An archive file of that day is lost too. The line of that file held its hash, digest and range of event times, and nothing else has them, so the checkpoint's checksum can't be met. A manifest with a hole would be a new format,
   for the seal and `verify` too. A child that did without the manifest would have none of that day's files, and [doing without less](2027-01-09-growth-past-lost-file-stops-seals.md) has stopped sealing before.
-  `InheritedFilesTest.norDoesOneThatCannotBeMadeAgain` is expected to fail.
+  `InheritedFilesTest.norDoesOneThatCannotBeMadeAgain` is expected to fail for the growth, and `LostManifestTest.theArchiveIsListedThoughADayHasLostItsManifestAndAnotherFile` for the list that a recount reads.
 - The day's evidence was logged for two days, or out of order, or 0.2.0 listed only some of its segments. That has no test.
 
 **Tests.** `LostManifestTest`, and `LostOldFilesTest.aClusterThatIsRestoredWithoutARecentManifestSealsTheNextDay` on real nodes. That was an expected failure, and no longer waits for `status` to name the manifest.

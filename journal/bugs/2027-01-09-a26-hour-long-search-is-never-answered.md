@@ -15,7 +15,7 @@ Only the leader's search changed, and no format.
 **The model.** `ResumedSearchTest` gives two shards the same random attempts of a reused id. One searches slowly while hours pass, and the other at once. They must give the same status and void the same click, which they did in 2,000 schedules.
 It catches a sequel that forgets the earlier clicks, or skips four hours. Its first workload missed the second of those, and was changed. It misses a result that is taken for final too soon, so that has a scripted test.
 
-**Left.** The search for the lineage of an id with a backfilled attempt is still dropped after an hour, by the code. That has no test.
+**Left.** The search for the lineage of an id with a backfilled attempt is still dropped after an hour. `SlowVoidsTest.soIsOneOfAnIdWithABackfilledAttempt` is expected to fail. Its void was answered when the hours were left out.
 
 **Cost.** After a leap of the cluster time, a search that was under way reads three days for its ids, where one often did.
 

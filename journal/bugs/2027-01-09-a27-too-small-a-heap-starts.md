@@ -22,3 +22,5 @@ The floor is no proof either. It was measured with short ids and no followers, a
 **What lost.** The sum that `Replicas` sets aside, 96m and 48m a replica: it asks 1.6g for 32 replicas, which came through on 256m.
 
 **Tests.** `ReplicasTest`, and `NodeRoutesTest.shardsAreNotAddedPastWhatTheHeapHolds`.
+
+`ReplicasTest.aNodeThatStartsLetsRequestsTakeHalfItsHeapAtMost` is expected to fail: on 64m the budgets for bodies and answers are the whole heap. It shows that cause, and runs no node out of memory.

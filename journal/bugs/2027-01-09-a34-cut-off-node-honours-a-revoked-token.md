@@ -19,3 +19,5 @@ operators' tokens send clicks too, and backfills have no need of it.
 **Cost.** A minute after most of the control shard's nodes have died, other shards' reads and voids get 503. They used to go on for an hour.
 
 **Tests.** `TokenCacheTest.aNodeThatIsCutOffForAMinuteHonoursTokensOnlyForClicksAndToSayWhy`, and `CutOffRoutesTest`. The tests of the hour, and the simulation's `TokenUsers`, now ask as a sender of clicks does.
+
+`aTokenThatIsRevokedBehindACutSendsNoClicksAfterAMinute` is expected to fail. It has the input of the first test and demands the opposite, so both can pass only once something tells a cut from dead nodes.

@@ -11,4 +11,4 @@ Started on this release, it shut itself out, and said why.
 
 **Not fixed.** The fault is in the old program. The others could only send it a false roster, with the sizing left out, and that is code for old programs alone. The steps of the upgrade already say to upgrade every node.
 
-**Test.** None.
+**Test.** `FormatOneTest.aNodeThatMissedTheUpgradeCanReadOfItsRemoval` is expected to fail, and did so for that reason on 200 seeds. It runs no old build: it shows that the roster without that node has a sizing.

@@ -18,3 +18,5 @@ If a bucket denies one twice, it stops counting as full, so `status` fails and i
 
 **Tests.** In `OffloadSimulationTest`: `aBucketThatLosesObjectsButKeepsItsMarkIsFilledAgain`, and `anyOneLostObjectShowsWithinOneRoundOfChecks`, which failed with the first fix. `BucketTest` lists by the start of a name in MinIO.
 The round was not run on real nodes.
+
+`soDoesOneThatWasAltered` is expected to fail, and did so for that reason on 20 seeds.

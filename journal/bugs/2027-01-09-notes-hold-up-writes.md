@@ -34,3 +34,5 @@ that has not had its turn 2.25 s after its last byte. That body is never parsed,
 The check's script passed on three cores that a simulation also used: the slowest answer took 3.2 s, and every sender was confirmed.
 Its control failed on those cores: all senders were confirmed, but one 503 came after 5.6 s. That was not traced. A parse that has begun has no deadline, which may be why.
 Without the simulation beside it, the control passed, with no answer over 1 s.
+
+`NotesTest.notesWhoseNamesAllDifferCostNoMore` is expected to fail. It counts the bytes that 80,000 different names allocate, since a test asserts no speed.

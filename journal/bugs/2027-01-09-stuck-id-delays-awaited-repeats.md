@@ -17,3 +17,5 @@
 **What remains.** Four slow searches that began at different times fill the line. The sender of the slow id itself gets `retry` until that is read.
 
 **Tests.** In `JoinedSearchTest`, `theRepeatOfAnotherIdForWhichAVoidWaitsPassesALongSearch` and `anIdWithFewAttemptsIsReadBeforeOneWithMany`. All five cases failed without the fix.
+
+`itPassesFourOfThemToo` is expected to fail. It passed with three slow ids.

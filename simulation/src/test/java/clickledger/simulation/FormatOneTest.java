@@ -9,9 +9,12 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,14 +23,8 @@ class FormatOneTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void itServesBesideNoNodeThatWritesThatVersionAndThenRaisesItUnasked(int newestOfTheEarlier) {
-        Scheduler scheduler = new Scheduler(1);
-        Roster newest = World.founding(Setup.oneShardOfEachKind(), 3);
-        Roster first = new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), 1, null);
-        World world = new World(
-                scheduler,
-                Setup.oneShardOfEachKind(),
-                3,
-                Product.compared(Product.withRoster(Product.replicas(), first)));
+        World world = ofFormatOne(3);
+        Scheduler scheduler = world.scheduler();
         Set<Integer> earlier = new HashSet<>(Set.of(2, 3));
         world.onStart((node, _, transport, _) -> {
             if (earlier.contains(node.id())) {
@@ -60,5 +57,38 @@ class FormatOneTest {
                         .sizing())
                 .as("what would keep the earlier release from reading that it must stop")
                 .isNull();
+    }
+
+    /** The roster tells a node of its removal, and that release decodes none that has a sizing. */
+    @Test
+    @KnownIssue(failsWith = "what keeps the earlier release from reading that it was removed")
+    void aNodeThatMissedTheUpgradeCanReadOfItsRemoval() {
+        World world = ofFormatOne(4);
+        world.trustEveryDisk();
+        world.beginWithFormat(1);
+        world.nodes().forEach(Node::crash);
+        world.nodes().subList(0, 3).forEach(Node::start);
+        Inspector inspector = new Inspector(world);
+        inspector.await(ShardId.CONTROL, new RosterChange.Read(), roster -> roster.formatVersion() == 2);
+
+        inspector.ask(ShardId.CONTROL, new RosterChange.Remove(List.of(4)));
+        Roster told = inspector.await(
+                ShardId.CONTROL,
+                new RosterChange.Read(),
+                roster -> roster.seats().size() == 3);
+
+        assertThat(told.sizing())
+                .as("what keeps the earlier release from reading that it was removed")
+                .isNull();
+    }
+
+    private static World ofFormatOne(int nodes) {
+        Roster newest = World.founding(Setup.oneShardOfEachKind(), nodes);
+        Roster first = new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), 1, null);
+        return new World(
+                new Scheduler(1),
+                Setup.oneShardOfEachKind(),
+                nodes,
+                Product.compared(Product.withRoster(Product.replicas(), first)));
     }
 }

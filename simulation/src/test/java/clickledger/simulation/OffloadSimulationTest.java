@@ -20,6 +20,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Node;
+import clickledger.testkit.KnownIssue;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -394,12 +395,7 @@ class OffloadSimulationTest {
         offloadSomeDays();
         SimulatedDisk far = script.disks.get("far");
         List<String> objects = far.paths("(archive|ledger-\\d+)/[^/]*");
-        int daysAndRuns = far.paths("ledger-\\d+/[^/]*").size()
-                + script.world
-                        .node(1)
-                        .dataDisk()
-                        .paths("click-\\d+/files/manifest-.*")
-                        .size();
+        int daysAndRuns = daysAndRuns(far);
         for (int i = 0; i < objects.size(); i += Math.ceilDiv(objects.size(), 8)) {
             far.delete(objects.get(i));
             Offloader leader = script.newOffloader();
@@ -411,6 +407,32 @@ class OffloadSimulationTest {
             script.offloadAll();
             assertThat(far.exists(objects.get(i))).isTrue();
         }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the full buckets after an object was altered")
+    void soDoesOneThatWasAltered() throws IOException {
+        offloadSomeDays();
+        SimulatedDisk far = script.disks.get("far");
+        far.flipBit(far.paths("archive/attempts-.*").getFirst());
+
+        Offloader leader = script.newOffloader();
+        for (int checks = daysAndRuns(far); checks > 0; checks--) {
+            leader.spotCheck();
+        }
+
+        assertThat(script.state().stores())
+                .as("the full buckets after an object was altered")
+                .containsExactly("near");
+    }
+
+    private int daysAndRuns(SimulatedDisk bucket) {
+        return bucket.paths("ledger-\\d+/[^/]*").size()
+                + script.world
+                        .node(1)
+                        .dataDisk()
+                        .paths("click-\\d+/files/manifest-.*")
+                        .size();
     }
 
     @ParameterizedTest

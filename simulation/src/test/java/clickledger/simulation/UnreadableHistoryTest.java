@@ -9,6 +9,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -25,16 +26,7 @@ class UnreadableHistoryTest {
 
     @Test
     void itIsListedOnlyUntilAReadShowsThatNothingConfirmedIsMissing() {
-        await(() -> world.nodes().stream().allMatch(Node::ready));
-        writers.sendAttempts(attempts("confirmed"));
-        await(writers::allAnswered);
-        Node leader = world.group(ShardId.click(0)).leaders().getFirst().node();
-        world.nodes().stream()
-                .filter(other -> other.id() != leader.id())
-                .forEach(other -> world.network().cut(leader.id(), other.id()));
-        var _ = world.outside()
-                .callLeader(ShardId.click(0), new StoreAttempts(AttemptRows.pack(attempts("cut-short")), 10), 200);
-        scheduler.runFor(200);
+        Node leader = cutAWriteShort();
         leader.crash();
         world.network().heal();
         writers.sendAttempts(attempts("later"));
@@ -55,6 +47,44 @@ class UnreadableHistoryTest {
         assertThat(leader.dataDisk().paths("click-0/log.dropped/\\d+/log/raft-meta"))
                 .as("the log, which is kept for its last write")
                 .hasSize(1);
+    }
+
+    /** Here all lose power instead, and an operator rightly vouches for the disks of the other two. */
+    @Test
+    @KnownIssue(failsWith = "the list after a true word")
+    void itIsNotListedAfterATrueWord() {
+        Node leader = cutAWriteShort();
+        List<Node> others = world.nodes().stream()
+                .filter(other -> other.id() != leader.id())
+                .toList();
+        world.nodes().forEach(Node::cutPower);
+        world.network().heal();
+        others.forEach(Node::start);
+        await(() -> others.stream().allMatch(Node::isInDoubt));
+        world.trustEveryDisk();
+        others.forEach(Node::trust);
+        writers.sendAttempts(attempts("later"));
+        await(writers::allAnswered);
+        leader.start();
+        await(leader::ready);
+        scheduler.runFor(30_000);
+
+        assertThat(operator.list()).allMatch(item -> item.problem().startsWith("nothing need be lost"));
+        assertThat(operator.list()).as("the list after a true word").isEmpty();
+    }
+
+    private Node cutAWriteShort() {
+        await(() -> world.nodes().stream().allMatch(Node::ready));
+        writers.sendAttempts(attempts("confirmed"));
+        await(writers::allAnswered);
+        Node leader = world.group(ShardId.click(0)).leaders().getFirst().node();
+        world.nodes().stream()
+                .filter(other -> other.id() != leader.id())
+                .forEach(other -> world.network().cut(leader.id(), other.id()));
+        var _ = world.outside()
+                .callLeader(ShardId.click(0), new StoreAttempts(AttemptRows.pack(attempts("cut-short")), 10), 200);
+        scheduler.runFor(200);
+        return leader;
     }
 
     private List<Attempt> attempts(String prefix) {

@@ -6,6 +6,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Quorum;
 import clickledger.core.replica.StateDigest;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,19 @@ class DigestTableTest {
         assertThat(verifies(1, 0, 1, 2)).isFalse();
         assertThat(verifies(1, 0, 1)).isTrue();
         assertThat(own.open()).as("what the third is asked when it returns").containsExactly(output(1, 7));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "an output that no other replica has made")
+    void anOutputIsNotShownUncomparedThoughAllOthersHaveStartedPastIt() {
+        own.add(output(1, 7), THREE, 0);
+
+        ask(own, 1, new DigestTable(1, 1), THREE, 0);
+        ask(own, 2, new DigestTable(2, 1), THREE, 0);
+
+        assertThat(verifies(1, 0, 1, 2))
+                .as("an output that no other replica has made")
+                .isFalse();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
+import clickledger.testkit.KnownIssue;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.stream.Collectors;
@@ -42,17 +43,35 @@ class NotesTest {
                 .allMatch(result -> result.index() % 2 == 1);
     }
 
-    private static long bytesForEachNote(ItemReader<?> reader, String fields) {
-        String notes = IntStream.range(0, NOTES)
-                .mapToObj(note -> ", \"feature_" + note + "_score\": 1")
+    /** A request can have a million. To refuse it early would do too. */
+    @Test
+    @KnownIssue(failsWith = "the bytes for each of many different names")
+    void notesWhoseNamesAllDifferCostNoMore() {
+        String lines = IntStream.range(0, ITEMS)
+                .mapToObj(item -> "{" + VERDICT + notes("feature_" + item) + "}\n")
                 .collect(Collectors.joining());
-        String lines = ("{" + fields + notes + "}\n").repeat(ITEMS);
+
+        assertThat(bytesForEachNote(() -> parse(new VerdictReader("test"), lines)))
+                .as("the bytes for each of many different names")
+                .isLessThan(1000);
+    }
+
+    private static long bytesForEachNote(ItemReader<?> reader, String fields) {
+        String lines = ("{" + fields + notes("feature") + "}\n").repeat(ITEMS);
+        return bytesForEachNote(() -> assertThat(parse(reader, lines).invalid()).isEmpty());
+    }
+
+    private static long bytesForEachNote(Runnable parsing) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        ParsedBatch<?> batch = parse(reader, lines);
-        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
-        assertThat(batch.invalid()).isEmpty();
-        return bytes / (ITEMS * NOTES);
+        parsing.run();
+        return (threads.getCurrentThreadAllocatedBytes() - before) / (ITEMS * NOTES);
+    }
+
+    private static String notes(String prefix) {
+        return IntStream.range(0, NOTES)
+                .mapToObj(note -> ", \"" + prefix + "_" + note + "_score\": 1")
+                .collect(Collectors.joining());
     }
 
     private static ParsedBatch<?> parse(ItemReader<?> reader, String lines) {

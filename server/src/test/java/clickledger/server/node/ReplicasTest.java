@@ -1,5 +1,6 @@
 package clickledger.server.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.server.http.HttpLimits;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,21 @@ class ReplicasTest {
         new DiskLabel(config.spec().clusterId(), 1, 7, false).write(new LocalDisk(config.dataDir()));
 
         assertThatCode(() -> checkHeap(config)).doesNotThrowAnyException();
+    }
+
+    /** On the least heap that a new node takes, they get half. */
+    @Test
+    @KnownIssue(failsWith = "what requests may take of the heap")
+    void aNodeThatStartsLetsRequestsTakeHalfItsHeapAtMost() throws IOException {
+        NodeConfig config = node(3, 64);
+        new DiskLabel(config.spec().clusterId(), 1, 7, false).write(new LocalDisk(config.dataDir()));
+        checkHeap(config);
+
+        HttpLimits limits = HttpLimits.forHeap(config.heapBytes());
+
+        assertThat(limits.bodyBytes() + limits.answerBytes())
+                .as("what requests may take of the heap")
+                .isLessThanOrEqualTo(config.heapBytes() / 2);
     }
 
     private static void checkHeap(NodeConfig config) throws IOException {

@@ -13,14 +13,18 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.testkit.KnownIssue;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node joins the requests of many tokens in one message, and one of its ids may need a long search. */
+@Tag("slow")
 class JoinedSearchTest {
     private static final Attempt STUCK = click("stuck");
 
@@ -80,6 +84,36 @@ class JoinedSearchTest {
         shard.loop().run(30_000);
         assertThat(shard.store(STUCK)).containsExactly(DUPLICATE);
         assertThat(shard.netClicks()).isEqualTo(2);
+    }
+
+    /** It passes three. */
+    @Test
+    @KnownIssue(failsWith = "the repeat behind four long searches")
+    void itPassesFourOfThemToo() {
+        LoneShard large = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 100_000));
+        Attempt other = click("other");
+        List<Attempt> slow =
+                IntStream.range(0, 4).mapToObj(id -> click("slow-" + id)).toList();
+        large.store(other);
+        large.store(foreignVoid("other"));
+        for (Attempt one : slow) {
+            for (int request = 0; request < 50; request++) {
+                large.store(Collections.nCopies(10_000, one).toArray(Attempt[]::new));
+            }
+            large.store(one.backfilledAs("outage"));
+            large.store(foreignVoid(one.clickId()));
+        }
+        large.settle();
+        large.restart();
+        large.loop().delaySearches(300);
+        for (Attempt one : slow) {
+            large.send(LoneShard.request(List.of(one)));
+            large.loop().run(250);
+        }
+
+        assertThat(large.store(click("fresh"), other))
+                .as("the repeat behind four long searches")
+                .containsExactly(ACCEPTED, DUPLICATE);
     }
 
     /** Both have a backfilled attempt and come in one message, so one search reads all their attempts. */

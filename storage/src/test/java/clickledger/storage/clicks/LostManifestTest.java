@@ -2,8 +2,10 @@ package clickledger.storage.clicks;
 
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
@@ -13,6 +15,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +79,25 @@ class LostManifestTest {
             assertThat(shard.files().exists(manifest.name())).as(file.name()).isFalse();
             var _ = write(file.name(), sound);
         }
+    }
+
+    /** A recount begins with that list, and may need none of the lost file's rows. */
+    @Test
+    @KnownIssue(failsWith = "the listing past a day with two lost files")
+    void theArchiveIsListedThoughADayHasLostItsManifestAndAnotherFile() {
+        FileRef manifest = manifests.get(1);
+        FileRef file = CheckpointPart.namedBy(shard.files(), manifest).getFirst();
+        ReadManifest read = new ReadManifest(Long.MIN_VALUE, LoneShard.START_MS + DAYS * DAY_MS);
+        var _ = shard.restore(List.of(file));
+        shard.restart();
+        assertThat(shard.call(read).segments()).isNotEmpty();
+
+        var _ = shard.restore(List.of(manifest));
+        shard.restart();
+
+        assertThatCode(() -> shard.call(read))
+                .as("the listing past a day with two lost files")
+                .doesNotThrowAnyException();
     }
 
     private void keepEvidenceOf(int period) {

@@ -20,6 +20,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
+import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -196,15 +197,25 @@ class SlowVoidsTest {
         shard.loop().delaySearches(10_000);
         StoreVerdicts request = voids(1, _ -> voidOf("ann", "v", "old-1", START_MS, 1));
 
-        List<CompletableFuture<Stored>> repeats = new ArrayList<>();
-        for (int repeat = 1; repeat <= 20; repeat++) {
-            repeats.add(shard.send(request));
-            shard.loop().run(GATEWAY_PATIENCE_MS);
-            shard.advanceTo(NOW_MS + repeat * DAY_MS / 24);
-        }
+        List<CompletableFuture<Stored>> repeats = repeatEachHour(request);
 
         assertThat(repeats).as("a repeat that was answered").anyMatch(answer -> answer.state() == Future.State.SUCCESS);
         assertThat(shard.netClicks()).isEqualTo(SEGMENTS * SEGMENT_ROWS - 1);
+    }
+
+    /** Its time is not quite its click's, so the id's lineage must be read. */
+    @Test
+    @KnownIssue(failsWith = "a repeat of the backfilled id's void that was answered")
+    void soIsOneOfAnIdWithABackfilledAttempt() {
+        repeatId(NOW_MS);
+        shard.store(attempt("nil", 1, NOW_MS).backfilledAs("outage"));
+        shard.settle();
+        shard.restart();
+        shard.loop().delaySearches(10_000);
+
+        assertThat(repeatEachHour(voids(1, _ -> voidOf("ann", "v", "nil", NOW_MS + 1, 1))))
+                .as("a repeat of the backfilled id's void that was answered")
+                .anyMatch(answer -> answer.state() == Future.State.SUCCESS);
     }
 
     @Test
@@ -303,6 +314,16 @@ class SlowVoidsTest {
             assertStillSearching(answer);
         }
         throw new AssertionError("it was never answered");
+    }
+
+    private List<CompletableFuture<Stored>> repeatEachHour(StoreVerdicts request) {
+        List<CompletableFuture<Stored>> repeats = new ArrayList<>();
+        for (int repeat = 1; repeat <= 20; repeat++) {
+            repeats.add(shard.send(request));
+            shard.loop().run(GATEWAY_PATIENCE_MS);
+            shard.advanceTo(NOW_MS + repeat * DAY_MS / 24);
+        }
+        return repeats;
     }
 
     private void assertStillSearching(CompletableFuture<Stored> answer) {

@@ -148,6 +148,17 @@ class TokenCacheTest {
         assertThat(cache.identify(SECRET)).isNotNull();
     }
 
+    /** The node hears as little as if the control shard's nodes had died, when clicks must go on. */
+    @Test
+    @KnownIssue(failsWith = "the refusal of a revoked sender")
+    void aTokenThatIsRevokedBehindACutSendsNoClicksAfterAMinute() throws IOException {
+        passMinutesHearing(1, 1);
+
+        assertThat(catchThrowable(() -> cache.identifyToIngest(SECRET)))
+                .as("the refusal of a revoked sender")
+                .isInstanceOf(Problem.class);
+    }
+
     @Test
     void aNodeThatIsCutOffForAnHourHonoursTokensOnlyToSayWhy() throws IOException {
         passMinutesHearing(60, 1);
