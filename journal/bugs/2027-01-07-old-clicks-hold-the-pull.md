@@ -31,3 +31,5 @@ A backlog that gains nothing for a day and would have drained later is now passe
 `aBacklogThatGainsOnlyOverWholeDaysLosesNothing` and `daysWithNoClicksDoNotCountAgainstABacklog` guard against letting go too soon.
 
 The day was not run on real nodes. A node whose clocks libfaketime ran 60 times as fast soon took itself for cut off.
+
+The day's wait is a [stated limit](../../docs/time.md#what-it-cannot-tell), and has left the known issues.

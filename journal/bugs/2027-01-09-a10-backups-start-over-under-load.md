@@ -17,3 +17,5 @@ A lease ends after 10 minutes without renewal, and doesn't count on a low disk. 
 **Left.** A restart of the replica that holds a lease, or a change of leader within those seconds, still starts the round again. The newest snapshot's age at 250,000 attempts a second was not measured again.
 
 **Test.** `SlowBackupTest` copies for 16 simulated minutes while the replicas merge. With leases turned off it gives up after eight rounds.
+
+That backups fall behind on overloaded cores is a [limit of speed](../../docs/sizing.md#limits-of-speed), and has left the known issues.

@@ -26,3 +26,5 @@ The machine had other work, so the rows are only roughly alike.
 **Cost.** A timer for each write, which is not measured. A write that would have been confirmed between 4.5 and 5 s is now repeated. Credits have 4.3 s.
 
 **Tests.** `WriteDeadlineTest`, and `ShardQueueTest.aNodeThatHasJustStartedKeepsMoreTimeForItsAnswer`.
+
+What is left is a [limit of speed](../../docs/sizing.md#limits-of-speed), and has left the known issues.

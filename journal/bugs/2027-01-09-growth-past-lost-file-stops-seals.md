@@ -36,3 +36,5 @@ So it waits. `RecountServiceTest.aLostFileOfOtherIdsStopsNoRecountThoughNoNodeHa
 
 **Tests.** `RecountServiceTest.borrowsTheIndexOfADayThatHasLostAFileButNotForASecondOpinion`, which failed without the loan, and `WrongRecountTest.onlyASecondOpinionIsToldToBorrowNoIndex`.
 No Java test covers the loan's way between two nodes. The check's script `growth_past_lost_attempts.py` did, with voids of clicks in the day's other file. It stopped the seal before the fix, and held after it, once with and once without the loss. K127's script passed both ways too.
+
+The wait for a file of verdicts is meant, so [the manual](../../docs/operations.md) states it, and it has left the known issues.

@@ -22,3 +22,5 @@ While a bucket is away, the replica can't know, so a backup by hand still waits 
 
 **The test** is `OffloadSimulationTest.aReplicaSaysThatAnOffloadedFileIsLostOnlyIfBothBucketsDo`, which was not run without the fix.
 The finder's script then passed on three real nodes, with and without its control, each in under a minute, and is deleted.
+
+The wait while a bucket is away costs only time, so [the manual](../../docs/backup.md#damaged-files) states it, and it has left the known issues.

@@ -20,3 +20,5 @@ A copy would have been simpler to read, but 0.3.0 may add to the folder or empty
 "Going back" in `upgrading.md` now asks for a resend first.
 
 **Tests.** In `DropFoldersTest`: `rescuedRowsStayWhereTheEarlierReleaseLooksUntilTheyAreDealtWith` and `rescuedRowsMoveOnceThereIsNoWayBack`.
+
+What is left is a step for operators, so it has left the known issues.
