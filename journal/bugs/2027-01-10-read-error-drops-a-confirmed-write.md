@@ -1,4 +1,4 @@
-# A read error that passed cost a log a confirmed write (open)
+# A read error that passed cost a log a confirmed write
 
 **Found by** the independent check of reboots and bad blocks, made by a model. It came with [the rule for an unreadable block](2027-01-09-unreadable-torn-block-ends-shard.md).
 
@@ -14,9 +14,9 @@ At the next start, the block that was synced last gave EIO. Each row ran once, a
 | No node | As in the first row | 200 |
 | Nodes 1 and 2, with 0.4.0 | The shard waits, and goes on when the error has passed | 200 |
 
-**Cause.** `BadBlock` tries three times with no pause, and then takes the block for a tear unless a mark covers it. After a power cut no mark covers the last second.
-`RecoveredLog.sync` at once writes the file anew without the block, so nothing is left to read when the error passes. Only a line in the node's log tells of it.
+**Cause.** `BadBlock` tried three times with no pause, and then took the block for a tear unless a mark covers it. After a power cut no mark covers the last second.
+`RecoveredLog.sync` at once wrote the file anew without the block, so nothing was left to read when the error passed. Only a line in the node's log told of it.
 
-**A fix to try.** Count the error as damage again. Or keep the old file, and take no word for such a log, until logs that had no error have proven it.
+**Fix.** That rule is undone, before any release had it, and the error is damage again. The first three rows then counted all 200 clicks on real nodes, once each.
 
-**Test.** None yet. The script is `known-issues/operator/read_error_drops_a_confirmed_write.py` in the system tests' resources, with `--both` for the second row.
+**Test.** `BadBlockTest`, which was not run against the undone rule.

@@ -37,15 +37,17 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A paused backup took a pruned number, and displaced a day's snapshot](2027-01-09-k113-paused-backup-takes-a-pruned-number.md)
 - [One fault of a bucket ended a restore or a backup](2027-01-09-k116-restore-gives-up-at-one-fault.md)
 - [A second restore tripped over what the first had left](2027-01-09-k117-second-restore-trips-over-the-first.md)
-- [A backup stopped a quiet shard's only warm replica (partly open)](2027-01-09-k119-backup-stops-the-warm-replica.md)
+- [A backup stopped a quiet shard's only warm replica](2027-01-09-k119-backup-stops-the-warm-replica.md)
 - [`found` accepted a restore that never ended](2027-01-09-unfinished-restore-is-founded.md)
 - [Expired keys still ended a restore, if it asked for a size first](2027-01-09-expired-keys-end-restore.md)
 - [A file that the store knows to be damaged was never copied again](2027-01-09-rotten-object-stops-backups.md)
 - [Keys that are renewed in two writes ended a restore](2027-01-09-half-renewed-keys-end-restore.md)
 - [One wrong listing of a bucket deleted a sound snapshot](2027-01-09-wrong-listing-deletes-snapshot.md)
 - [A backup waited for a node that was paused under it](2027-01-09-backup-waits-for-a-paused-node.md)
-- [One cut answer, or throttling at its start, still ends a restore (open)](2027-01-09-cut-404-ends-a-restore.md)
-- [A restore leaves out a file that only its backup has (open)](2027-01-09-restore-leaves-out-a-file-in-no-bucket.md)
+- [One cut answer, or throttling at its start, still ends a restore](2027-01-09-cut-404-ends-a-restore.md)
+- [A restore leaves out a file that only its backup has](2027-01-09-restore-leaves-out-a-file-in-no-bucket.md)
+- [A backup that is overtaken and then crashes leaves files in its bucket (open)](2027-01-09-overtaken-backup-leaves-files.md)
+- [After a restore, the manual left the gap's clicks in Kafka](2027-01-09-senders-not-rewound-after-a-restore.md)
 
 ## Changing the nodes
 
@@ -77,8 +79,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [K129: undoing `nodes add --shards` grew the old nodes past the limit](2027-01-09-k129-undone-addition-still-grows.md)
 - [The chart's disruption budget let two of three nodes be evicted](2027-01-09-k140-budget-allows-two-evictions.md)
 - [After a growth, the manual's SQL repeated each older verdict](2027-01-09-k144-sql-repeats-inherited-verdicts.md)
-- [A growth past a lost file stopped all sealing (open for files of attempts)](2027-01-09-growth-past-lost-file-stops-seals.md)
+- [A growth past a lost file stopped all sealing](2027-01-09-growth-past-lost-file-stops-seals.md)
 - [A growth that was stopped still added a shard](2027-01-09-stopped-growth-goes-on.md)
+- [A child kept an archive file that its parent wrote after the fence](2027-01-09-child-kept-a-later-file-of-its-parent.md)
 
 ## Cluster time
 
@@ -116,7 +119,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A read-only cold disk kept a ledger replica from starting](2027-01-08-read-only-cold-disk-stops-a-ledger.md)
 - [While the cold disk hung, an idle click shard held up every rule](2027-01-08-rules-wait-for-a-cold-mark.md)
 - [Offloading under faults: two ways to lose a file, and two smaller bugs](2027-01-09-offloading-under-faults.md)
-- [A quiet shard's new replica replays an offloaded day (open, but only after a leap of 64 days)](2027-01-09-a29-new-replica-replays-an-offloaded-day.md)
+- [A quiet shard's new replica replayed an offloaded day](2027-01-09-a29-new-replica-replays-an-offloaded-day.md)
 - [An offload bucket that lost objects looked healthy for a month](2027-01-09-a9-lost-objects-go-unseen.md)
 - [`status` called a new bucket full while it lacked files](2027-01-09-k114-bucket-called-full.md)
 - [Below twice `disk.reserve`, offloaded days could not be read, and sealing stopped](2027-01-09-k115-low-disk-stops-offloaded-reads.md)
@@ -124,6 +127,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A copy between buckets had uneven parts](2027-01-09-k120-uneven-parts.md)
 - [K128: a new shard's cold days stayed on the data disk](2027-01-09-k128-inherited-days-stay-hot.md)
 - [One lost file of a sealed day stopped all offloading for good](2027-01-09-lost-file-stops-offloading.md)
+- [A lost offloaded file held each backup by hand up for minutes](2027-01-09-lost-offloaded-file-holds-a-backup-up.md)
+- [Over 20 lost files stopped all offloading](2027-01-09-many-lost-files-stop-offloading.md)
 
 ## Files, clients and commands
 
@@ -194,6 +199,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [On a slow path, the Kafka sink started a batch over for ever](2027-01-09-sink-starts-over-for-ever.md)
 - [Behind a TCP balancer, a busy Java client kept its connections to a cut-off node](2027-01-09-busy-client-keeps-a-cut-off-node.md)
 - [Lost history dropped credits and rules in silence, and a resend left old clicks unbilled](2027-01-09-a3-lost-history-dropped-credits-and-rules.md)
+- [After *Understood*, the console entered an unanswered credit twice](2027-01-09-understood-credits-twice.md)
 
 ## Lost history and founding
 
@@ -231,6 +237,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A rule that was done lost its voids, and still claimed them](2027-01-09-k123-done-rule-lost-its-voids.md)
 - [After lost history, cursors of the feed and of spend passed over new entries](2027-01-09-k124-cursors-skip-after-lost-history.md)
 - [`nodes trust` gave its word to a node that refused the token](2027-01-09-trust-meets-the-wrong-node.md)
+- [A failed deletion left a dropped log on the disk until the next start](2027-01-09-failed-deletion-left-a-dropped-log.md)
 
 ## Replicas, disks and the network
 
@@ -316,10 +323,10 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Replicas that had ended stayed on the heap for a minute](2027-01-09-ended-replicas-stay-on-the-heap.md)
 - [The simulated disk took a write that left no trace for a sync](2027-01-09-traceless-write-taken-for-a-sync.md)
 - [A wrong statement was copied before it was compared](2027-01-09-unconfirmed-statement-was-copied.md)
-- [A leader's wrong result can show before the recount corrects it (open)](2027-01-09-a20-lone-error-shows-on-dashboards.md)
-- [A copy of a wrong file can outvote the sound replica (open)](2027-01-09-a21-copied-file-outvotes-a-sound-one.md)
-- [A node starts on a heap that is too small for its replicas (open)](2027-01-09-a27-too-small-a-heap-starts.md)
-- [A node that has just started can take over 5 s to answer a write (open)](2027-01-09-a32-slow-answers-after-a-start.md)
+- [A leader's wrong result can show before the recount corrects it (fixed in part)](2027-01-09-a20-lone-error-shows-on-dashboards.md)
+- [A copy of a wrong file could outvote the sound replica (fixed in part)](2027-01-09-a21-copied-file-outvotes-a-sound-one.md)
+- [A node started on a heap that was too small for its replicas](2027-01-09-a27-too-small-a-heap-starts.md)
+- [A node that had just started took over 5 s to answer a write](2027-01-09-a32-slow-answers-after-a-start.md)
 - [A second cluster silenced `BackupBehind`, and a storing replica lagged unseen](2027-01-09-k143-alerts-miss-two-lags.md)
 - [Setting `state.dir` a second time loses the roster and the founding](2027-01-09-state-dir-again-loses-state.md)
 - [`status` didn't name the lost files that kept a shard from starting](2027-01-09-status-hides-files-that-stop-a-shard.md)
@@ -336,8 +343,21 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A binary line at the start of a batch stopped a shipper for good](2027-01-09-binary-line-stops-a-shipper.md)
 - [A long preview of a rule competed with its own first try, and failed](2027-01-09-long-preview-competes-with-itself.md)
 - [One quiet ledger shard made spend and the feed need an old file](2027-01-09-quiet-ledger-needs-cold-disk.md)
-- [A resend bills a duplicate (open)](2027-01-09-resend-bills-a-duplicate.md)
-- [A lost revocation is not repeated after `token reset-admin` (open)](2027-01-09-reset-admin-is-no-operator.md)
+- [A resend bills a duplicate](2027-01-09-resend-bills-a-duplicate.md)
+- [A lost revocation is not repeated after `token reset-admin`](2027-01-09-reset-admin-is-no-operator.md)
+- [A listing of ads went on in another history](2027-01-09-ads-listed-from-two-histories.md)
+- [A charge was entered as a credit if its direction's column had another name](2027-01-09-charge-marked-otherwise.md)
+- [A damaged log was listed with 0 rows and no reason](2027-01-09-damaged-log-listed-with-no-reason.md)
+- [With Kafka's own `Flatten`, the sink billed a null cost at its schema's default](2027-01-09-flatten-bills-a-default.md)
+- [A flood with no token failed the check of readiness](2027-01-09-k44-flood-fails-readiness.md)
+- [Checkpoints and mends can outgrow a message (open for checkpoints, far above the design load)](2027-01-09-limits-in-bytes.md)
+- [Verdicts with many notes made all large writes late, and their repeats were never confirmed](2027-01-09-notes-hold-up-writes.md)
+- [The simulation excused some failures, and could not see others](2027-01-09-simulation-excused-failures.md)
+- [The answer to a write was outside the memory budgets](2027-01-09-small-requests-with-large-answers.md)
+- [An id with millions of attempts delayed the repeats of other ids](2027-01-09-stuck-id-delays-awaited-repeats.md)
+- [A torn block that gives an I/O error ends a shard (open)](2027-01-09-unreadable-torn-block-ends-shard.md)
+- [A follower told of no mend for a wrong verdict run](2027-01-09-wrong-verdict-run-was-discarded-untold.md)
+- [A read error that passed cost a log a confirmed write](2027-01-10-read-error-drops-a-confirmed-write.md)
 
 ## Seals and audits
 
@@ -361,8 +381,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A replica asked for the seal of a period before the first](2027-01-08-check-before-the-first-period.md)
 - [`export` asked only seven of nine replicas](2027-01-08-export-asks-seven-of-nine.md)
 - [Tiny days took minutes to seal and verify on a busy machine](tiny-days-took-minutes.md)
-- [A credit that the leader enters twice stops all sealing (open)](2027-01-09-a22-credit-entered-twice-stops-sealing.md)
-- [One lost manifest stopped sealing (fixed while the day's files are on the nodes)](2027-01-09-a23-lost-manifest-stops-sealing.md)
+- [A credit that the leader entered twice stopped all sealing](2027-01-09-a22-credit-entered-twice-stops-sealing.md)
+- [One lost manifest stopped sealing (fixed unless its day has lost another file)](2027-01-09-a23-lost-manifest-stops-sealing.md)
 - [A period's conflicts could get 503 for minutes, or for ever](2027-01-09-a30-conflicts-are-recounted-for-ever.md)
 - [A day with many long credits could not be exported](2027-01-09-k134-long-credits-cannot-be-exported.md)
 - [`sources.csv` could fill the data disk, or get 500](2027-01-09-k135-sources-csv-has-no-budget.md)
@@ -387,6 +407,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The test of a leader that cannot write its statement rested on its seed](2027-01-09-pinned-test-of-a-failing-statement.md)
 - [A test deleted a file that one replica then wrote again](2027-01-09-test-lost-a-file-that-a-replica-rewrote.md)
 - [A test deleted the folder of a recount that had yet to end](2027-01-09-test-deleted-a-running-recounts-folder.md)
+- [No system test met starved cores](2027-01-09-no-test-met-starved-cores.md)
+- [CI's test jobs could delete each other's classes](2027-01-09-test-jobs-deleted-each-others-classes.md)
+- [Two fixes of 0.4.0 had no test](2027-01-09-two-fixes-had-no-test.md)
 
 ## The console
 
@@ -422,7 +445,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After a restart with no quorum, `status` took only the `admin` token](2027-01-07-status-needs-the-admin-token.md)
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
 - [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set](2027-01-07-which-token.md)
-- [A node that is cut off honours a revoked token for an hour (open)](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md)
+- [A node that was cut off honoured a revoked token for an hour (still so for sending clicks)](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md)
 - [A removed portal key or replaced admin token could go on working](2027-01-09-a36-removed-keys-work-until-a-restart.md)
 - [No alert warned that a token was about to expire](2027-01-09-a38-no-warning-before-a-token-expires.md)
 - [False tokens blocked sign-ins through the portal](2027-01-09-k137-false-tokens-block-sign-ins.md)
@@ -430,6 +453,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [An unused key in the portal's set kept a node from starting](2027-01-09-k142-portal-key-stops-node.md)
 - [Old notes brought revoked tokens back (K93)](2027-01-09-k93-notes-revived-revoked-tokens.md)
 - [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
+- [A node that got only heartbeats honoured a revoked token past the minute](2027-01-09-heartbeats-keep-a-revoked-token.md)
 
 ## Upgrades
 
@@ -500,7 +524,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A rule didn't void again what its review had retracted](2027-01-09-a14-review-ignores-a-later-backfill.md)
 - [After a rebuild of its verdicts, a shard falsely answered `void_came_later`](2027-01-09-a15-false-void-came-later.md)
 - [Two rules on a hung cold disk delayed all others](2027-01-09-a25-hung-rules-delay-the-others.md)
-- [A void whose search takes over an hour is never answered (open)](2027-01-09-a26-hour-long-search-is-never-answered.md)
+- [A void whose search took over an hour was never answered](2027-01-09-a26-hour-long-search-is-never-answered.md)
 - [A rule with a limit can trail by minutes, or fail (open)](2027-01-09-a40-rules-with-a-limit-trail.md)
 - [`void --retract` withdrew a void that another token had sent too](2027-01-09-k146-retraction-withdraws-a-shared-void.md)
 - [K94: One backfilled row ended most nodes, and again after each restart](2027-01-09-k94-one-backfilled-row-ends-nodes.md)
@@ -515,4 +539,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A retracted rule kept its voids after lost history](2027-01-09-retracted-rule-keeps-its-voids.md)
 - [A void that was replayed in a gap took the other click of a reused id](2027-01-09-replayed-void-takes-other-click.md)
 - [A void missed a duplicate that was stored just before its search began](2027-01-09-search-answers-for-later-than-asked.md)
-- [The list of lost rules asks for one that was retracted (open)](2027-01-09-list-asks-for-a-retracted-rule.md)
+- [The list of lost rules asks for one that was retracted](2027-01-09-list-asks-for-a-retracted-rule.md)
+- [A node that had lost its leads pulled the time past a backlog](2027-01-09-former-leader-pulls-past-a-backlog.md)
+- [A resend still bills some ids wrongly, and lists none of them (open)](2027-01-09-resend-misplaces-voids.md)
+- [One mark that could not be read kept other rules from getting their voids back](2027-01-09-unreadable-mark-blocks-done-rules.md)
