@@ -14,4 +14,5 @@ It showed in three runs of three that got so far. In a fourth the new machine ne
 
 **A fix to try.** Let the leader give a newcomer its marks of the other voters before that votes. It needs a new message.
 
-**Test.** None yet. The script is `known-issues/operator/new_machine_never_heard_of_a_move.py` in the system tests' resources.
+**Test.** `PutBackTest.aNewMachineKnowsOfAMoveThatItNeverSaw`, marked as a known issue. Its schedule failed for that reason with each of 50 seeds, and passed with all 50 when the link was left whole.
+The script is `known-issues/operator/new_machine_never_heard_of_a_move.py` in the system tests' resources.

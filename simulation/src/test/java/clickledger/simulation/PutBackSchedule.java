@@ -183,6 +183,38 @@ final class PutBackSchedule {
         demandService();
     }
 
+    /** All have heard of the move. But those behind are then replaced by machines that can't reach the second host. */
+    void undoAMoveBesideNewMachines() {
+        Runnable moveBack = rebooted.moveToAnotherHost();
+        SimulatedDisk oldData = rebooted.dataDisk().copy();
+        SimulatedDisk oldConfig = rebooted.configDisk().copy();
+        rebooted.start();
+        await(rebooted::ready);
+        for (Node far : behind) {
+            far.mount(far.newDisk(), far.newDisk());
+            world.network().cut(rebooted.id(), far.id());
+            world.network().cut(far.id(), rebooted.id());
+            far.start();
+            awaitUnderAWitness(
+                    () -> far.ready() && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(far)));
+        }
+        behind.forEach(Node::kill);
+        write();
+
+        assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
+                .isTrue();
+        witnesses.forEach(Node::kill);
+        world.network().heal();
+        rebooted.expectDamage();
+        moveBack.run();
+        rebooted.start();
+        behind.forEach(Node::start);
+        assertThat(scheduler.runUntil(() -> world.groups().stream().anyMatch(Group::hasElected), 10_000))
+                .as("an election with the disk that was left behind")
+                .isFalse();
+        demandRefusalUntilTheWitnessesReturn();
+    }
+
     void deliverATrueWordToALaterRun() {
         Runnable putBack = takeImage();
         write();
@@ -309,6 +341,17 @@ final class PutBackSchedule {
             rebooted.start();
             behind.forEach(Node::start);
         };
+    }
+
+    /** Has a witness lead every shard meanwhile. */
+    private void awaitUnderAWitness(BooleanSupplier condition) {
+        long endMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
+        while (scheduler.nowMs() < endMs && !scheduler.runUntil(condition, 500)) {
+            world.groups()
+                    .forEach(group ->
+                            group.passLeadTo(group.on(witnesses.getFirst().id())));
+        }
+        await(condition);
     }
 
     private void demandRefusal() {

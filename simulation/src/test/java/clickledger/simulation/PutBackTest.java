@@ -68,6 +68,12 @@ class PutBackTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "an election with the disk that was left behind")
+    void aNewMachineKnowsOfAMoveThatItNeverSaw() {
+        new PutBackSchedule(FIRST_SEED, 3).undoAMoveBesideNewMachines();
+    }
+
+    @Test
     void bootMarksLastWhileTheirNodeRuns() {
         new PutBackSchedule(FIRST_SEED, 3).runForLongAndRestartInABareMajority();
     }

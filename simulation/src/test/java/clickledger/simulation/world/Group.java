@@ -68,6 +68,13 @@ public final class Group {
                 .toList();
     }
 
+    /** Whether a running member leads, though its replica may not know that yet. */
+    public boolean hasElected() {
+        return world.nodes().stream()
+                .flatMap(node -> on(node.id()).raft().stream())
+                .anyMatch(member -> member.status().leading());
+    }
+
     /** Asks whoever leads to pass the lead to the member. */
     public void passLeadTo(Member member) {
         passedMs = scheduler.nowMs();
