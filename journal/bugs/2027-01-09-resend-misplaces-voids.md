@@ -32,4 +32,5 @@ The first needs no reused id and no changed time. In the fifth, a first resend w
 **A possible fix,** not tried. Look back two horizons for a void too, and list it if that finds a click. Doubt any stored backfill that is younger than the row. Hold back the rest of a key whose void is put off.
 Cases 3 and 4 need a look at the id's waiting voids before a click is stored.
 
-**The test** is `known-issues/operator/resend_misplaces_voids.py`. All six cases showed in both runs. With `--control` the same history is lost, each case lacks its trigger, and all six are billed as they were counted. It has none in Java.
+**The test** is `known-issues/operator/resend_misplaces_voids.py`. All six cases showed in both runs. With `--control` the same history is lost, each case lacks its trigger, and all six are billed as they were counted.
+In Java, `ResentRowsTest.aVoidKeepsTheClickThatItReachedThroughARetry` shows the first case, and is expected to fail.

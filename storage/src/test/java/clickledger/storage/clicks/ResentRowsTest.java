@@ -10,6 +10,7 @@ import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -213,6 +214,26 @@ class ResentRowsTest {
 
         assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.AMBIGUOUS);
         assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks after the void was resent")
+    void aVoidKeepsTheClickThatItReachedThroughARetry() {
+        loser.ledgers.forEach(ledger -> ledger.away = true);
+        loser.store(click(at(0)));
+        fork();
+        loser.advanceTo(at(13));
+        assertThat(loser.store(click(at(0)))).containsExactly(ItemStatus.DUPLICATE);
+        loser.advanceTo(at(27));
+        assertThat(loser.store(verdict(Verdict.Action.VOID))).containsExactly(ItemStatus.ACCEPTED);
+        winner.advanceTo(at(32));
+        assertThat(winner.netClicks()).isOne();
+
+        rescue();
+
+        assertThat(winner.netClicks())
+                .as("the clicks after the void was resent")
+                .isZero();
     }
 
     private static long at(int hours) {
