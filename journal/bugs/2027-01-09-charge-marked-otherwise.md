@@ -24,6 +24,8 @@ A file's currency code is sent as its `currency`, for the cluster to judge. [The
 **Not changed.** The API and the Kafka sink still ignore a click's `currency_code`. A sender that converts its costs and keeps the bid's currency beside them sends the very same bytes, and 0.4.0's manual
 lets it. Refusing those would lose its clicks, in silence behind a shipper. A command refuses aloud, and the file is still there.
 
-**Limit.** The words are English, with the codes of ledgers. `S` for *Soll*, or a posting key of `40`, still passes. The known issues name both, and neither has a test.
+**Limit.** The words are English, with the codes of ledgers. `S` for *Soll*, or a posting key of `40`, still passes. The known issues name this and the click's `currency_code`.
 
 **Tests.** `StrayValueTest`, for both parsers, and new cases in `MoneyColumnsTest`. Those that expect a refusal or a currency failed before. The check's script passes, also with `--control`, and so did `import` and `void` on a running cluster.
+
+**Expected to fail:** `StrayValueTest.aChargeThatIsMarkedInAnotherLanguageIsRefused` and `aClickWithAnotherCurrencyCodeIsRefused`.

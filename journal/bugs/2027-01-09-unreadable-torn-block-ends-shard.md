@@ -26,4 +26,4 @@ Without the fix the shard waits, and has all once the error passes. A stop is th
 
 **Tests.** `BadBlockTest` demands that a log is refused while the error lasts, and is whole afterwards. The undone fix's own tests demanded the opposite of its last three cases.
 
-**Expected to fail:** `LogRecoveryTest.aShardResumesThoughPowerCutsLeaveTornBlocksUnreadableOnAllItsDisks`.
+**Expected to fail:** `LogRecoveryTest.aShardResumesThoughPowerCutsLeaveTornBlocksUnreadableOnAllItsDisks`, and for the spare file `BadBlockTest.theFirstOfTheNextSpareCostsOnlyThatFile`.

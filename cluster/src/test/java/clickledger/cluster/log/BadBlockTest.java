@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +38,25 @@ class BadBlockTest {
 
         disk.makeBlocksUnreadable(FILE, 0, 0);
         assertThat(open().stored.entries()).hasSize(3);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "Input/output error")
+    void theFirstOfTheNextSpareCostsOnlyThatFile() throws IOException {
+        disk.setTearBytes(BLOCK_BYTES);
+        open().append(0, TestLog.command(1, 10), TestLog.command(1, 20), TestLog.command(1, 30));
+        TestLog log = open();
+        log.append(3, TestLog.command(1, 40));
+        log.log.trim(new Base(2, 1, TestLog.FOUNDING.voters()));
+        log.loop.runFor(1000);
+        disk.makeBlocksUnreadable(Segment.pathInSectors("log", 3), 0, 1);
+
+        TestLog next = open();
+
+        assertThat(next.log.runs().covers(log.mark)).isTrue();
+        assertThat(next.stored.entries())
+                .map(TestLog::describe)
+                .containsExactly(TestLog.describe(TestLog.command(1, 40)));
     }
 
     private TestLog open() throws IOException {

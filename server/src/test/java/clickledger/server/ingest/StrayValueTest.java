@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
+import clickledger.server.http.TestClient;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,6 +38,24 @@ class StrayValueTest {
     void whatSaysChargePassesOnlyBesideANegativeAmount(String field) {
         assertThat(faultOfCredit(25, field)).contains("negative for a charge");
         assertThat(faultOfCredit(-25, field)).isNull();
+    }
+
+    /** German ledgers write <i>Soll</i> for a debit. */
+    @Test
+    @KnownIssue(failsWith = "why a charge is not entered as a credit")
+    void aChargeThatIsMarkedInAnotherLanguageIsRefused() {
+        assertThat(faultOfCredit(25, "'S/H':'S'"))
+                .as("why a charge is not entered as a credit")
+                .isNotNull();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks that are billed in USD")
+    void aClickWithAnotherCurrencyCodeIsRefused() {
+        String click = TestClient.click("c").replace("}", ",\"currency_code\":\"JPY\"}");
+        assertThat(Parsed.of(click, BodyFormat.NDJSON).ids())
+                .as("the clicks that are billed in USD")
+                .isEmpty();
     }
 
     @ParameterizedTest
