@@ -12,7 +12,7 @@ So the list grows with the days, as checkpoints do. The scrub tries 20 entries i
 A higher bound lost by reasoning. One full-size day has thousands of files, and every node reads the list every 2 s.
 
 **Cost.** While a manifest is on the list, backups hold its whole day again, `status` names the day and not each file, and the scrub reads that day again and again at `scrub.rate`.
-By the code, a control leader of 0.4.0 cuts the list to 20 again, as may happen amid the upgrade.
+A control leader of 0.4.0 cuts the list to 20 again, so [this starts with `upgrade finish`](2027-01-10-way-back-forgets-lost-files.md).
 
 **Tests.** `OffloadSimulationTest.aFileThatIsLeftBehindJoinsAFullListAndStaysOnIt` and `aDayThatHasLostManyFilesTakesOneEntryAndARestoreBringsThemBack`, both seen failing without the fix.
 The first replaces `noDayIsOffloadedWithoutAFileThatTheListHasNoRoomFor`, which demanded the stop. It demands what the stop was for: that a backup still names the file. Neither case was run on real nodes.

@@ -7,6 +7,7 @@ import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.members.Roster;
 import clickledger.cluster.offload.Offloader;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -15,6 +16,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.Sha256;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.offload.Offloaded;
+import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Buckets;
 import clickledger.simulation.world.Group;
@@ -63,7 +65,21 @@ final class OffloadScript implements Buckets {
     private final Map<String, byte[]> heldTwice = new HashMap<>();
 
     OffloadScript(long seed, Setup setup) {
-        schedule = new Schedule(seed, setup, UnaryOperator.identity());
+        this(seed, setup, UnaryOperator.identity());
+    }
+
+    /** A cluster whose upgrade from that version is unfinished. */
+    static OffloadScript ofFormat(int version, Setup setup) {
+        Roster newest = World.founding(setup.spec(), setup.nodes());
+        Roster founding =
+                new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), version, null);
+        OffloadScript script = new OffloadScript(0, setup, replicas -> Product.withRoster(replicas, founding));
+        script.world.beginWithFormat(version);
+        return script;
+    }
+
+    private OffloadScript(long seed, Setup setup, UnaryOperator<Replica.Factory> replicas) {
+        schedule = new Schedule(seed, setup, replicas);
         world = schedule.world();
         inspector = new Inspector(world);
         random = world.scheduler().random().split();

@@ -682,7 +682,7 @@ class OffloadSimulationTest {
                 .getFirst();
     }
 
-    private static void lose(String path, List<Node> nodes) throws IOException {
+    static void lose(String path, List<Node> nodes) throws IOException {
         for (Node node : nodes) {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);

@@ -15,6 +15,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,33 @@ class UnfinishedUpgradeTest {
         public CompletableFuture<?> handle(Request<?> request) {
             return null;
         }
+    }
+
+    /** The last release cuts the list of lost files, and its backups and restores leave those files out. */
+    @Test
+    void offloadingGoesOnWithoutALostFileOnlyAfterTheFinish() throws IOException {
+        OffloadScript script = OffloadScript.ofFormat(3, Setup.small(4, false, 40));
+        script.age(30);
+        String path = script.world
+                .node(1)
+                .dataDisk()
+                .paths("click-0/files/attempts-.*")
+                .getFirst();
+        OffloadSimulationTest.lose(path, script.world.nodes());
+
+        for (int step = 0; step < 10; step++) {
+            script.advance(script.newOffloader());
+        }
+        assertThat(script.state().scrub().lost()).isEmpty();
+        assertThat(script.state().isEmpty()).isTrue();
+        assertThat(script.failures).last().asString().contains("finish the upgrade");
+
+        long version =
+                script.inspector.ask(ShardId.CONTROL, new RosterChange.Read()).version();
+        script.inspector.ask(ShardId.CONTROL, new RosterChange.RaiseFormat(4, version));
+        script.offloadAll();
+        assertThat(script.state().isEmpty()).isFalse();
+        assertThat(script.state().scrub().lost()).hasSize(1);
     }
 
     @Test

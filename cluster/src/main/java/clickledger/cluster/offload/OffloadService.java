@@ -6,7 +6,6 @@ import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.net.Transport;
-import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.offload.Offloaded;
@@ -50,9 +49,7 @@ public final class OffloadService implements AutoCloseable {
             return Stream.concat(
                             known.scrub().lost().stream()
                                     .limit(1)
-                                    .map(lost -> "no sound copy is found of "
-                                            + (CheckpointPart.isPart(lost.file()) ? "some files of the day of " : "")
-                                            + lost.file().name() + " of " + lost.shard()
+                                    .map(lost -> "no sound copy is found of " + lost.describe() + " of " + lost.shard()
                                             + (known.scrub().lost().size() == 1
                                                     ? ""
                                                     : ", nor of at least "

@@ -110,6 +110,8 @@ public enum FormatGate {
     // Files, backups and tokens
     /** Old files may leave the replicas for two buckets. */
     OFFLOAD(3),
+    /** Offloading goes on without a file that all replicas have lost. An older node would forget that no bucket has it. */
+    OFFLOAD_PAST_LOST(4),
     /** A token may expire. An older node would honour it for ever. */
     EXPIRING_TOKENS(3),
     /** A node tells which authorities it trusts, and why it refuses renewed certificates. */

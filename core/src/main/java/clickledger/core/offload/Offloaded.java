@@ -1,6 +1,7 @@
 package clickledger.core.offload;
 
 import clickledger.core.clicks.archive.ArchiveNames;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.store.RunNames;
@@ -42,6 +43,10 @@ public record Offloaded(
         /** A part stands for its day's {@code lost} files if those are many, so that the list grows only with the days. */
         public List<LostFile> entriesFor(List<LostFile> lost) {
             return lost.size() > Scrub.MAX_LOST ? List.of(this) : lost;
+        }
+
+        public String describe() {
+            return (CheckpointPart.isPart(file) ? "some files of the day of " : "") + file.name();
         }
     }
 
