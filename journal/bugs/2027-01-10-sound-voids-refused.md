@@ -1,0 +1,20 @@
+# Voids were refused for notes that agree with them (open)
+
+**Found by** the independent check of notes and unanswered credits, made by a model. It came with [judging unknown fields by their values](2027-01-09-charge-marked-otherwise.md).
+
+**The promise.** A verdict may carry notes of its own. 0.4.0 takes every item below.
+
+**How it showed.** Each of these voids got 422, in five forms of body, so its click stayed billed. The Kafka sink made dead letters of the three that it was given. Without the notes all were taken.
+
+| notes | cause, in `StrayValue` |
+|---|---|
+| `"fraud": true, "ivt": false`; `"fraud": false, "invalid": true`; `"human": true, "farm": true`; `"is_fraud": false, "category": "accidental"` | `ofFlag` takes one flag for the whole finding. But a click can be void and no fraud, or fraud by a human |
+| `"billing": "reversal"`; `"recommendation": "reverse"` | Those words count as undoing the void, which is itself the reversal of a charge. A positive credit with them is refused too |
+| `"human": -1`; `"human": "1%"` | `word` drops the sign and the `%`, and `1` means yes |
+
+`import` also refuses a line with a converted cost and `"currency_code": "EUR"`, which the API counts. So the manual's steps for a shipper after a restore leave such clicks out until the field is renamed.
+The error names `currency`, which the line doesn't have. Nothing here is silent.
+
+**A fix to try.** Match a flag's value as it is written, drop the words for a reversal, and let no flag acquit beside one that convicts. Have `import` name the real column.
+
+**Test.** None yet. The script is `known-issues/operator/sound_items_refused.py` in the system tests' resources.
