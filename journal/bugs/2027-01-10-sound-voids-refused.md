@@ -15,6 +15,10 @@
 `import` also refuses a line with a converted cost and `"currency_code": "EUR"`, which the API counts. So the manual's steps for a shipper after a restore leave such clicks out until the field is renamed.
 The error names `currency`, which the line doesn't have. Nothing here is silent.
 
-**A fix to try.** Match a flag's value as it is written, drop the words for a reversal, and let no flag acquit beside one that convicts. Have `import` name the real column.
+**Fixed in part.** The words for a reversal no longer refuse a void, and a `1` with a sign or a `%` is no flag. On a real node the four voids of the last two rows are now taken.
+A positive credit with such a word is still refused, since it may as well reverse a credit. A void that uses it to mean a retraction voids, as on 0.4.0.
 
-**Test.** None yet. The script is `known-issues/operator/sound_items_refused.py` in the system tests' resources.
+**Left to try.** Let no flag acquit beside one that convicts, which needs all of an item's fields at once. Have `import` name the real column.
+
+**Tests.** Five cases of `StrayValueTest.aVendorsEvidencePasses`, seen failing without the fix. `aFlagThatAcquitsPassesBesideOneThatConvicts` is expected to fail.
+The script, `known-issues/operator/sound_items_refused.py` in the system tests' resources, still shows the first row and `import`.

@@ -21,7 +21,9 @@ public enum StrayValue {
     CHARGE(
             "- \u2212 d db dr dbt dbit deb debit débit debits debitmemo debitnote charge charges surcharge negative minus"),
     /** It takes something back, so it is neither a credit nor a void. */
-    UNDOING("retract retracted retraction unvoid undo revert reverted reverse reversed reversal reinstate reinstated"),
+    UNDOING("retract retracted retraction unvoid undo revert reverted reinstate reinstated"),
+    /** A void reverses a charge, so this speaks only against a credit. */
+    REVERSAL("reverse reversed reversal"),
     /** It finds for the click. */
     ACQUITTAL("notfraud nofraud falsepositive"),
     /** A number under a bare {@code %} or {@code $}. */
@@ -74,6 +76,10 @@ public enum StrayValue {
             return SHARE;
         }
         String word = text.length() == 1 ? text.toLowerCase(Locale.ROOT) : word(text);
+        if (word.equals("1") && !text.strip().equals("1")) {
+            // A score, such as -1 or 1%, is no flag.
+            return NOTE;
+        }
         if (YES.contains(word) || NO.contains(word)) {
             return ofFlag(subject(name), YES.contains(word));
         }
@@ -131,7 +137,8 @@ public enum StrayValue {
     }
 
     public boolean contradicts(long amountMicros) {
-        return this == SHARE || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING);
+        return this == SHARE
+                || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING || this == REVERSAL);
     }
 
     public boolean contradictsAVoid() {

@@ -113,10 +113,21 @@ class StrayValueTest {
                 "'captcha':'valid'",
                 "'reverse_dns':true",
                 "'confidence %':97",
+                "'human':-1",
+                "'human':'1%'",
+                "'billing':'reversal'",
+                "'reversal':true",
+                "'recommendation':'reverse'",
                 "'grade':'D'"
             })
     void aVendorsEvidencePasses(String field) {
         assertThat(faultOfVerdict("void", field)).isNull();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "would void the whole click")
+    void aFlagThatAcquitsPassesBesideOneThatConvicts() {
+        assertThat(faultOfVerdict("void", "'fraud':false,'invalid':true")).isNull();
     }
 
     @Test
