@@ -1,4 +1,4 @@
-# A steady share of old clicks held the cluster time back for good
+# A steady share of old clicks holds the cluster time back for a day (open)
 
 A24. **Found by** the independent check of the fixes, made by a model, as a suspicion. A test confirmed it.
 
@@ -32,4 +32,7 @@ A backlog that gains nothing for a day and would have drained later is now passe
 
 The day was not run on real nodes. A node whose clocks libfaketime ran 60 times as fast soon took itself for cut off.
 
-The day's wait is a [stated limit](../../docs/time.md#what-it-cannot-tell), and has left the known issues.
+**The changed test, judged by a model that did not write it.** It is weaker: 25 h where it had 1 h, under a name that it now passes. The old demand can't be met by any rule for the pull, since
+`aBacklogThatGainsNothingForAnHourStillLosesNothing` offers the same first hour and demands the opposite, so replacing it was right, and the new one does prove that the hold ends. But it is not as strict, and dropping the mark hid an open bug.
+Live clicks that wait a day with no operator are no recovery, 0.4.0 did not wait for a share of 17.5 to 23.5 h, and one way out is untried: [storing what a leap made too old as a backfill](../decisions/2027-01-09-time-after-an-outage.md#options).
+So the wait is in the known issues again, and `aSteadyShareOfOldClicksHoldsLiveOnesForUnderAnHour` has the old demand, expected to fail. The 25 h test stays beside it.

@@ -6,7 +6,7 @@
 
 **Cause.** A node keeps the goal that live clicks have shown it until it leads in a new term, but what a backlog holds back lasts only a minute. A node that led nothing had the one without the other, and all nodes follow the latest time.
 
-**Fix.** A node takes a step only within 15 s of a click that it was offered.
+**Fix.** A node takes a step only within 15 s of a click that it was offered. That [left 5 s](2027-01-10-pull-passes-a-waiting-backlog.md), which a wider rule has closed.
 
 **Cost.** If the only sender retries every 50 s, some steps take 100 s instead of 60.
 

@@ -1,4 +1,4 @@
-# A former leader still pulls the time past a backlog that comes every 50 s (open)
+# A former leader still pulled the time past a backlog that came every 50 s
 
 **Found by** the independent check of the fixes to time and offloading, made by a model, in [the fix for former leaders](2027-01-09-former-leader-pulls-past-a-backlog.md).
 
@@ -9,6 +9,6 @@ The next batch went to the new leader. 61 s after the earlier one the time leapt
 
 **Cause.** A node forgets a backlog after 60 s, and pulls for 15 s after its last click. So one that loses its leads over 45 s after the backlog's last batch does both.
 
-**A fix to try.** Let a node pull only while it leads, or for under 10 s after a click.
+**Fix.** A node that leads no click shard keeps what it last saw of backlogs, by [one rule for every such blindness](2027-01-10-pull-passes-a-waiting-backlog.md).
 
-**Test.** It has no `@KnownIssue` test. `known-issues/operator/former_leader_still_pulls.py` has the steps of that run, and has not itself been run.
+**Test.** `BacklogTest.aNodeThatLosesItsLeadWhileASenderPausesDoesNotPassIt` failed without the fix.

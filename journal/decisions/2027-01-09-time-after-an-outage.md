@@ -21,6 +21,7 @@ All rules are ways to learn the least F:
 |---|---|
 | Waits on `retry` | It is past T, so T of a minute ago stands for it |
 | Is sending | A crowd of new clicks: a hundredth of all, and at least five, within 30 minutes. Repeats show nothing |
+| Waits for one shard, or sends to other nodes | Nothing. [F stays where it was last seen](../bugs/2027-01-10-pull-passes-a-waiting-backlog.md) |
 | Has yet to begin its replay after a restore | Nothing. F is the snapshot's time until the operator says otherwise |
 
 ## What can't both hold
@@ -50,7 +51,7 @@ The first five, and the hold of a day, were run through the model below.
 ## The model
 
 `BacklogTest` runs the real `NodeClock` on three nodes, two of which lead. Each seed draws the stop, one to three senders with their request sizes, speeds and retry intervals, whether each repeats whole requests,
-and whether live clicks come. It checks 1 and 3 after a stop, and 1 and 2 after a restore. 300 seeds of each passed, and 40 run by default (`-Dbacklog.seeds`).
+and whether live clicks come. Other seeds move and drop the leads. It checks 1 and 3 after a stop, and 1 and 2 after a restore. 300 seeds of each passed, and 40 run by default (`-Dbacklog.seeds`).
 `ClockCatchUpTest` and `NodeClockTest` check 5, and `BucketTest` checks the end of the gap, on which 4 rests.
 
 Outside the model, and not kept safe: a sender that is silent for over a minute or has under a hundredth of the clicks, and backlog clicks that had come over 6 h late.

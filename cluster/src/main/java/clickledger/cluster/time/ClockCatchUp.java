@@ -23,7 +23,7 @@ final class ClockCatchUp {
     private static final int LEAST_FRONT_CLICKS = 5;
 
     /** A sender that retries this often has its turn before the next step. */
-    private static final long STEP_EVERY_MS = 60_000;
+    static final long STEP_EVERY_MS = 60_000;
 
     /** A leap may be this many times as long as the clicks have asked for it, since a burst soon passes. */
     private static final long LEAP_PER_WAIT = 60;
@@ -37,8 +37,8 @@ final class ClockCatchUp {
     /** The same for a few clicks, whose only proof is that no others come. */
     private static final long LONGEST_SILENCE_MS = 15 * 60_000;
 
-    /** A node that is offered no clicks for so long may have lost its leads, and then can't see a backlog. */
-    private static final long BLIND_AFTER_MS = 15_000;
+    /** With no click for so long nobody waits for a step, and the senders may all be away. */
+    private static final long QUIET_AFTER_MS = 15_000;
 
     private static final long NONE = Long.MIN_VALUE;
 
@@ -53,6 +53,11 @@ final class ClockCatchUp {
 
     /** The event times that must stay valid. */
     private final RecentLows keptValid = new RecentLows(STEP_EVERY_MS);
+
+    /** The lowest of them since this node last saw every backlog. One that it can't see may have got no further. */
+    private long lastSeenLowMs = Long.MAX_VALUE;
+
+    private boolean seesEveryBacklog;
 
     private final HeldTime held = new HeldTime();
 
@@ -102,8 +107,10 @@ final class ClockCatchUp {
     }
 
     /** Call it with each round of heartbeats. */
-    void review(long offsetMs, long elapsedMs) {
+    void review(long offsetMs, long elapsedMs, boolean seesEveryBacklog) {
         keepValid(offsetMs, elapsedMs);
+        this.seesEveryBacklog = seesEveryBacklog;
+        lastSeenLowMs = seesEveryBacklog ? keptValid.lowest() : Math.min(lastSeenLowMs, keptValid.lowest());
         if (!offered || local) {
             return;
         }
@@ -123,12 +130,14 @@ final class ClockCatchUp {
 
     /** Gives the cluster time's new offset, which is not past the wall clock's unless the old one is. */
     long step(long offsetMs, long wallOffsetMs, long elapsedMs) {
-        if (elapsedMs - offeredAtMs > BLIND_AFTER_MS) {
+        if (elapsedMs - offeredAtMs > QUIET_AFTER_MS) {
             return offsetMs;
         }
         long goalMs = Math.min(goalOffsetMs, wallOffsetMs);
-        long nextMs = Math.max(offsetMs, Math.min(goalMs, farthestMs(offsetMs, elapsedMs) - elapsedMs));
-        if (nextMs < goalMs && held.isTooLong(nextMs, elapsedMs)) {
+        keepValid(offsetMs, elapsedMs);
+        long safeMs = farthestPast(Math.min(lastSeenLowMs, keptValid.lowest()));
+        long nextMs = Math.max(offsetMs, Math.min(goalMs, safeMs - elapsedMs));
+        if (nextMs < goalMs && seesEveryBacklog && held.isTooLong(nextMs, elapsedMs)) {
             // Only those that hold it now, since a backlog that does gain may be a little ahead of them.
             awaitedFromOffsetMs = nextMs - MAX_STEP_MS + 2 * DISORDER_MS;
             held.clear();
@@ -141,10 +150,10 @@ final class ClockCatchUp {
         return nextMs;
     }
 
-    /** The latest time to which a leap costs no backlog anything. */
+    /** The latest time to which a leap costs the last minute's backlogs nothing. An operator answers for any others. */
     long farthestMs(long offsetMs, long elapsedMs) {
         keepValid(offsetMs, elapsedMs);
-        return keptValid.lowest() + MAX_AGE_MS - DISORDER_MS;
+        return farthestPast(keptValid.lowest());
     }
 
     /** Call it while there is no lag. */
@@ -196,6 +205,10 @@ final class ClockCatchUp {
         } else {
             oldestEarlyOffsetMs = Math.min(oldestEarlyOffsetMs, eventOffsetMs);
         }
+    }
+
+    private static long farthestPast(long keptValidMs) {
+        return keptValidMs + MAX_AGE_MS - DISORDER_MS;
     }
 
     private static long waitMs(long leapMs, long longestMs) {

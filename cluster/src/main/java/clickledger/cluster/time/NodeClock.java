@@ -49,6 +49,7 @@ public final class NodeClock {
     private final Surroundings around;
     private final PeerClocks peers = new PeerClocks();
     private final ClockCatchUp pull;
+    private final LeadWatch leads;
     private final Map<ShardId, Long> ledTerms = new HashMap<>();
 
     // These two are read without the lock for each write.
@@ -102,6 +103,7 @@ public final class NodeClock {
         this.around = around;
         this.saved = saved;
         pull = new ClockCatchUp(around.local());
+        leads = new LeadWatch(around.self(), around.local());
         long elapsedMs = elapsedMs();
         majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
         steadyWallOffsetMs = majorityWallOffsetMs;
@@ -144,6 +146,11 @@ public final class NodeClock {
         adjust(elapsedMs);
     }
 
+    /** Call it before each {@link #tick}, with the lead of every click shard, or with none if any is in doubt. */
+    public synchronized void led(List<LeadWatch.Lead> clickLeads) {
+        leads.note(clickLeads, elapsedMs());
+    }
+
     /** Call it with each round of heartbeats. */
     public synchronized void tick() {
         long elapsedMs = elapsedMs();
@@ -151,10 +158,11 @@ public final class NodeClock {
         if (state != State.RUNNING) {
             return;
         }
-        if (majorityWallOffsetMs - offsetMs <= TOLERANCE_MS) {
+        boolean isCaughtUp = majorityWallOffsetMs - offsetMs <= TOLERANCE_MS;
+        if (isCaughtUp) {
             pull.caughtUp();
         }
-        pull.review(offsetMs, elapsedMs);
+        pull.review(offsetMs, elapsedMs, isCaughtUp || leads.coversEveryShard(elapsedMs));
         if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
             followPull(elapsedMs);
         }

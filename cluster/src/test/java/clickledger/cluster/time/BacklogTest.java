@@ -7,6 +7,8 @@ import static clickledger.cluster.time.Clocks.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.Clocks.Answer;
+import clickledger.testkit.KnownIssue;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What must hold after a stop or a restore, for senders that work through their backlogs in the order of arrival: no click
@@ -24,10 +27,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class BacklogTest {
     private static final long ROUND_MS = 2 * SECOND;
+    private static final int NOBODY = 0;
 
     private Clocks clocks;
     private SplittableRandom random = new SplittableRandom(0);
     private long stoppedMs;
+
+    /** Who leads each of the two shards, or {@link #NOBODY}. */
+    private final int[] leaders = {1, 2};
 
     /** Has one request under way. One click in twenty came up to 6 h late. */
     private final class Sender {
@@ -38,6 +45,7 @@ class BacklogTest {
         private final boolean repeatsWhole;
         private long frontMs = stoppedMs;
         private long nextTryMs;
+        private long pauseMs;
         private long[] request = {};
         private int[] unconfirmed = {};
 
@@ -77,7 +85,7 @@ class BacklogTest {
                 request = IntStream.of(unconfirmed).mapToLong(i -> request[i]).toArray();
                 unconfirmed = IntStream.range(0, request.length).toArray();
             }
-            nextTryMs = waits() ? clocks.trueMs + retryMs : 0;
+            nextTryMs = waits() ? clocks.trueMs + retryMs : clocks.trueMs + pauseMs;
         }
 
         private long nextClick() {
@@ -145,6 +153,114 @@ class BacklogTest {
         assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
     }
 
+    /** Its sender repeats only the rows that wait, so the other shard's leader sees nothing but live clicks. */
+    @ParameterizedTest
+    @CsvSource({"false, 2, 0, 100", "true, 2, 0, 100", "false, 50, 0, 600", "false, 50, 50, 4", "false, 50, 50, 104"})
+    void aBacklogThatWaitsForAShardWithNoLeaderIsNotPassed(
+            boolean local, long retrySeconds, long pauseSeconds, long leaderlessSeconds) {
+        Sender sender = holdTheTime(local, retrySeconds * SECOND, pauseSeconds * SECOND);
+        runBeside(sender, sender.nextTryMs - clocks.trueMs - ROUND_MS);
+
+        lead(1, NOBODY);
+        runBeside(sender, leaderlessSeconds * SECOND);
+        lead(1, 2);
+
+        finish(sender);
+    }
+
+    /** It has seen live clicks until just before the backlog's next request. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatLosesItsLeadWhileASenderPausesDoesNotPassIt(boolean local) {
+        Sender sender = holdTheTime(local, 50 * SECOND, 50 * SECOND);
+        runBeside(sender, sender.nextTryMs - clocks.trueMs - ROUND_MS);
+
+        lead(0, 3);
+
+        finish(sender);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void leadsThatMoveOrLapseAtAnyMomentCostNoClick(long seed) {
+        random = new SplittableRandom(seed);
+        boolean local = random.nextBoolean();
+        long retryMs = random.nextLong(50 * SECOND);
+        Sender sender = holdTheTime(local, retryMs, random.nextLong(50 * SECOND - (local ? retryMs : 0)));
+        for (int change = 0; change < 12; change++) {
+            lead(random.nextInt(2), random.nextInt(4));
+            runBeside(sender, random.nextLong(ROUND_MS, 4 * MINUTE));
+        }
+        lead(0, 1);
+        lead(1, 2);
+
+        finish(sender);
+    }
+
+    /** One click waits for a step. Its repeat reaches one leader, and the next request comes 80 s after the step. */
+    @Test
+    @KnownIssue(failsWith = "lost clicks")
+    void aSenderThatPausesBeforeARepeatAndAfterItIsNotPassed() {
+        stop(false, 3 * DAY);
+        clocks.run(14 * MINUTE, () -> sendLive(6 * HOUR));
+        long frontMs = stoppedMs + HOUR;
+        long[] request = LongStream.range(0, 100)
+                .map(i -> i == 0 ? frontMs : stoppedMs + i)
+                .toArray();
+        assertThat(offer(request)).containsOnlyOnce(Answer.RETRY);
+        clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
+        assertThat(offer(frontMs)).containsExactly(Answer.RETRY);
+        clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
+        assertThat(offer(frontMs)).containsExactly(Answer.ACCEPTED);
+        clocks.run(40 * SECOND, () -> sendLive(6 * HOUR));
+
+        assertThat(offer(frontMs + 1, frontMs + 2)).as("lost clicks").containsOnly(Answer.ACCEPTED);
+    }
+
+    /** No backlog of the stop can be older than the stop. */
+    @Test
+    void aShardWithNoLeaderDoesNotHoldUpTheFirstStep() {
+        stop(false, 10 * HOUR);
+        lead(1, NOBODY);
+        clocks.run(16 * MINUTE, () -> sendLive(6 * HOUR));
+        assertThat(clocks.errorsMs()).allMatch(ms -> ms >= -MINUTE);
+    }
+
+    /** Leaves a slow backlog that has held the time for some minutes, against live clicks. */
+    private Sender holdTheTime(boolean local, long retryMs, long pauseMs) {
+        stop(local, 3 * DAY);
+        Sender sender = new Sender(100, 5000, retryMs, false);
+        sender.pauseMs = 50 * SECOND - retryMs;
+        runBeside(sender, 20 * MINUTE);
+        sender.pauseMs = pauseMs;
+        runBeside(sender, 3 * MINUTE);
+        assertThat(clocks.box(1).errorMs()).isBetween(-3 * DAY + 17 * HOUR, -DAY);
+        return sender;
+    }
+
+    private void finish(Sender sender) {
+        runBeside(sender, 5 * MINUTE);
+        sender.pauseMs = 0;
+        runUntilDone(List.of(sender), 4 * HOUR, () -> sendLive(6 * HOUR));
+        assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+    }
+
+    private void runBeside(Sender sender, long forMs) {
+        clocks.run(forMs, () -> {
+            sendLive(6 * HOUR);
+            sender.send();
+        });
+    }
+
+    private void lead(int shard, int node) {
+        leaders[shard] = node;
+        clocks.boxes.forEach(box -> box.leads = IntStream.of(leaders).anyMatch(id -> id == box.id));
+        clocks.lacksALeader = IntStream.of(leaders).anyMatch(id -> id == NOBODY);
+        if (node != NOBODY) {
+            clocks.box(node).term++;
+        }
+    }
+
     private List<Sender> stopAtRandom(long seed) {
         random = new SplittableRandom(seed);
         long longestMs = List.of(HOUR, DAY, 3 * DAY, 13 * DAY).get(random.nextInt(4));
@@ -160,6 +276,7 @@ class BacklogTest {
 
     private void stop(boolean local, long forMs) {
         clocks = Clocks.running(3, local);
+        clocks.box(3).leads = false;
         stoppedMs = clocks.trueMs;
         clocks.outage(forMs);
         clocks.run(2 * SECOND);
@@ -186,17 +303,23 @@ class BacklogTest {
         return random.nextLong(random.nextInt(20) == 0 ? mostMs : SECOND);
     }
 
-    /** Two nodes lead a shard each. */
     private List<Answer> offer(long... timesMs) {
         var answers = IntStream.range(0, 2)
-                .mapToObj(shard -> clocks.box(shard + 1)
-                        .offer(LongStream.of(timesMs)
-                                .filter(ms -> ms % 2 == shard)
-                                .toArray())
+                .mapToObj(shard -> offerTo(
+                                leaders[shard],
+                                LongStream.of(timesMs)
+                                        .filter(ms -> ms % 2 == shard)
+                                        .toArray())
                         .iterator())
                 .toList();
         return LongStream.of(timesMs)
                 .mapToObj(ms -> answers.get((int) (ms % 2)).next())
                 .toList();
+    }
+
+    private List<Answer> offerTo(int node, long[] timesMs) {
+        return node == NOBODY
+                ? Collections.nCopies(timesMs.length, Answer.RETRY)
+                : clocks.box(node).offer(timesMs);
     }
 }

@@ -7,6 +7,7 @@ import static clickledger.cluster.time.Clocks.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.Clocks.Answer;
+import clickledger.testkit.KnownIssue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -237,6 +238,15 @@ class ClockCatchUpTest {
             clocks.box(1).term = clocks.trueMs / (5 * HOUR);
             offerBesideLiveClicks(1, () -> ageMinutes * MINUTE + random.nextLong(jitterMinutes * MINUTE + 1));
         });
+        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the time is held back")
+    void aSteadyShareOfOldClicksHoldsLiveOnesForUnderAnHour() {
+        clocks.outage(3 * DAY);
+        clocks.roundMs = BUSY_ROUND_MS;
+        clocks.run(HOUR, () -> offerBesideLiveClicks(1, () -> 1500 * MINUTE));
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 

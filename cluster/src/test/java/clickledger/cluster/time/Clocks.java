@@ -24,6 +24,8 @@ final class Clocks {
     int replicas = 5;
     /** How long a heartbeat takes to its peer. The answer takes no time. */
     long delayMs;
+    /** Whether some click shard has no leader. */
+    boolean lacksALeader;
 
     private final boolean local;
     private final List<Integer> ids;
@@ -39,6 +41,7 @@ final class Clocks {
         long wallErrorMs;
         long monotonicErrorMs;
         long term;
+        boolean leads = true;
         boolean cutOff;
         NodeClock clock;
         NodeClock.Saved saved;
@@ -147,6 +150,10 @@ final class Clocks {
     }
 
     private void beat(Box box) {
+        box.clock.led(boxes.stream()
+                .filter(each -> each.leads && !lacksALeader)
+                .map(each -> new LeadWatch.Lead(each.id, each.term))
+                .toList());
         box.clock.tick();
         for (Box peer : boxes) {
             if (peer != box && peer.clock != null && !peer.cutOff && !box.cutOff) {

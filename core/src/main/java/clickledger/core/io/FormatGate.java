@@ -72,6 +72,10 @@ public enum FormatGate {
     /** A period's running total, and what has changed after its seal. */
     PERIOD_READS(3),
 
+    // Cluster time
+    /** A heartbeat says that its node could not have clicks stored. Until then only that node stops pulling the time. */
+    FAILED_CLICKS_ARE_TOLD(4),
+
     // Verdicts and rules
     /** Reads tell the state of each void, and which raw clicks are void. Until then they answer null. */
     VOID_STATES(3),

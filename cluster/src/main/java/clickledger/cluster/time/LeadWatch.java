@@ -1,0 +1,35 @@
+package clickledger.cluster.time;
+
+import java.util.List;
+
+/**
+ * Whether the clicks that a node is offered speak for every click shard. Ids are spread evenly, so one leader's share
+ * shows every backlog. But a sender that waits for one shard repeats only that shard's rows, and shows the others nothing.
+ */
+public final class LeadWatch {
+    private final int self;
+    private final long settleMs;
+    private List<Lead> leads = List.of();
+    private long sinceMs;
+
+    /** Who leads a click shard. */
+    public record Lead(int node, long term) {}
+
+    LeadWatch(int self, boolean local) {
+        this.self = self;
+        // One turn for a sender to have its waiting rows taken, and one to show its next. A local cluster pulls from
+        // its very start, and a second turn would delay every catch-up.
+        settleMs = (local ? 1 : 2) * ClockCatchUp.STEP_EVERY_MS;
+    }
+
+    void note(List<Lead> now, long elapsedMs) {
+        if (!now.equals(leads)) {
+            leads = now;
+            sinceMs = elapsedMs;
+        }
+    }
+
+    boolean coversEveryShard(long elapsedMs) {
+        return elapsedMs - sinceMs >= settleMs && leads.stream().anyMatch(lead -> lead.node() == self);
+    }
+}
