@@ -287,7 +287,8 @@ class BackupAndRestoreTest {
         Path file = newestArchiveFile();
         byte[] sound = damage(file);
         try {
-            Command restore = clickledger("restore --from", backups, "--dir", out.resolve("new"));
+            Command restore =
+                    clickledger("restore --from", backups, "--dir", out.resolve("new"), "--port", Ports.free());
 
             assertThat(restore.exitCode()).isOne();
             assertThat(restore.err()).contains(file + " is damaged");
@@ -301,7 +302,7 @@ class BackupAndRestoreTest {
         } finally {
             Files.write(file, sound);
         }
-        clickledger("restore --nodes 1 --from", backups, "--dir", out.resolve("new"))
+        clickledger("restore --nodes 1 --from", backups, "--dir", out.resolve("new"), "--port", Ports.free())
                 .succeeded();
         assertThat(LocalCluster.open(out.resolve("new")).nodes()).hasSize(1);
         assertThat(clickledger("restore --from", backups, "--dir", folder.resolve("old"))
