@@ -1,6 +1,6 @@
 # What the fixes of 0.4.1 cost the click path
 
-Measured on 2027-01-09. Each comparison had a fresh 32-core AMD EPYC virtual machine with 128 GiB, which ran nothing else, on a shared host.
+Measured on 2027-01-09 and 2027-01-10. Each comparison had a fresh 32-core AMD EPYC virtual machine with 128 GiB, which ran nothing else, on a shared host.
 The two commits alternated, three runs each. Compare figures only within a table.
 
 ```sh
@@ -39,7 +39,7 @@ The median p99 of reads, 10.72 ms, is 0.26 ms above the parent's range, and the 
 
 The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.4.0, so no difference is shown.
 The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
-The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page but the last two.
+The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page but the last two of 329eef01's table.
 
 ## Filling each sync's block: 403fa124 against its parent, cbcb52f6
 
@@ -141,10 +141,26 @@ The last pair, in which the cores waited 2.4 s and 1.6 s for the host's, widens 
 
 The fixes' median CPU, 14.26 µs, lies within the parent's range, and no p99 is higher, so no cost is shown.
 
+## Taking large bodies in turn: a960dfaa against its parent, 7f50b05f
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 5597 | 12.81 | 5.8 | 13.8 | 21.0 | 8.1 |
+| fix | 30311 | 18.27 | 7.5 | 19.4 | 28.0 | 12.7 |
+| parent | 26357 | 12.85 | 5.8 | 13.6 | 31.2 | 9.4 |
+| fix | 19124 | 17.87 | 6.6 | 15.6 | 19.6 | 11.1 |
+| parent | 8659 | 16.57 | 6.6 | 16.3 | 22.2 | 11.9 |
+| fix | 13609 | 15.39 | 6.2 | 13.0 | 20.4 | 11.7 |
+
+The fix's median CPU, 17.87 µs against 12.85, is 39% higher and above the parent's range. The ranges overlap, and the median p99 lies within the parent's.
+It may be noise: the parent's own runs differ by 29%, and 7c5774af, which has the fix, took 12.35 µs against 0.4.0's 12.28 in [longer runs with backups](snapshot-age-at-the-peak.md#against-040).
+The comparison was not repeated.
+
 ## Not timed
 
 A comparison takes about eight minutes, and time ran out before these:
 
 - Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are timed only together with the rest.
-- Every commit after 329eef01.
+- Every commit after 329eef01 but a960dfaa, among them 83b8f733, 556ea08f, 05fd0396, ecd296e9 and 3ec03b38. Those up to 7c5774af are timed against 0.4.0 only together,
+  [on four cores and with backups](snapshot-age-at-the-peak.md#against-040). Later ones are not timed at all.
 - The highest rate, and the cases that the fixes are for: this traffic has no backfill, gap in time, growth or fault.
