@@ -17,6 +17,7 @@ The error names `currency`, which the line doesn't have. Nothing here is silent.
 
 **Fixed in part.** The words for a reversal no longer refuse a void, and a `1` with a sign or a `%` is no flag. On a real node the four voids of the last two rows are now taken.
 A positive credit with such a word is still refused, since it may as well reverse a credit. A void that uses it to mean a retraction voids, as on 0.4.0.
+The steps for a shipper after a restore now say to rename such a currency's field.
 
 **Left to try.** Let no flag acquit beside one that convicts, which needs all of an item's fields at once. Have `import` name the real column.
 
