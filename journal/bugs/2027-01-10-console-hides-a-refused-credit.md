@@ -10,6 +10,8 @@ With the second answer delivered, the page said that the entry was not made.
 
 **Cause.** The browser keeps only the advertiser and the amount with an id, and `lostAnswerNotice` doesn't compare the stored entry with the last one sent.
 
-**A fix to try.** Keep a digest of the whole entry, and say that the last one is not stored if they differ. At least name the ad and the day.
+**Eased.** The words for a stored entry now name its ad and its day. The page still doesn't say that the last entry is not stored, and two that differ only in kind or reason read alike.
 
-**Test.** None yet. The script is `known-issues/operator/console_hides_a_refused_credit.py` in the system tests' resources.
+**A fix to try.** Keep a digest of the whole entry, and say that the last one is not stored if they differ.
+
+**Test.** None yet. The script is `known-issues/operator/console_hides_a_refused_credit.py` in the system tests' resources. It showed the ad named in Chromium, and now asks for more: that the page says what was not entered.

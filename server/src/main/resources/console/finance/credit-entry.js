@@ -208,11 +208,14 @@ function lostAnswerNotice({ advertiser, creditId, isNoted }, entry, forget) {
 }
 
 /** @param {Api.Credit} entry */
-function entryWords({ number, amount_micros: micros, advertiser_id, author, received_at }) {
+function entryWords({ number, amount_micros: micros, advertiser_id, ad_id, service_period, author, received_at }) {
   return [
     `No. ${number}, a ${micros > 0 ? "credit" : "charge"} of `,
     size(micros),
-    ` for advertiser ${advertiser_id}, by ${author} at ${formatMinute(received_at)}`,
+    ` for advertiser ${advertiser_id}`,
+    ad_id && `, for ad ${ad_id}`,
+    service_period && `, for the day ${service_period}`,
+    `, by ${author} at ${formatMinute(received_at)}`,
   ];
 }
 

@@ -66,7 +66,7 @@ def check() -> str | None:
         drive(tab, {}, "DELETE")
     ads = [entry["ad_id"] for entry in cluster.ok("/v1/advertisers/17/credits")["credits"]]
     say("stored for ads", ads, "and the page says:", told)
-    is_told = "not entered" in told or "ad 1" in told
+    is_told = "not entered" in told
     return None if "2" in ads or is_told else "the credit for ad 2 is not stored, and the page doesn't say so"
 
 
