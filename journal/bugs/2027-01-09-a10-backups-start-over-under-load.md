@@ -1,4 +1,4 @@
-# A backup under load started over again and again
+# A backup under load started over again and again (fixed in part)
 
 A10. **Found by** the independent review of what 0.4.0 admits, which a model made by reading its manual, journal and code.
 
@@ -19,3 +19,5 @@ A lease ends after 10 minutes without renewal, and doesn't count on a low disk. 
 **Test.** `SlowBackupTest` copies for 16 simulated minutes while the replicas merge. With leases turned off it gives up after eight rounds.
 
 That backups fall behind on overloaded cores is a [limit of speed](../../docs/sizing.md#limits-of-speed), and has left the known issues.
+
+**Left.** Under lasting overload a backup no longer starts over, but [falls behind](../measurements/snapshot-age-at-the-peak.md). That was not traced, and has no test.

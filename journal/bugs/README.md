@@ -24,11 +24,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A restored rule kept voids of bursts that its snapshot lacked](2027-01-07-restored-rule-keeps-voids.md)
 - [A start before the restore ended the new cluster](2027-01-07-start-before-restore.md)
 - [A restore that was begun again left a node waiting for the abandoned cold folder](2027-01-08-abandoned-restores-links.md)
-- [After a restore, an entry's id can name other figures](2027-01-08-entry-ids-after-a-restore.md)
+- [After a restore, an entry's id could name other figures](2027-01-08-entry-ids-after-a-restore.md)
 - [`restore --dir` deleted folders that no restore had written](2027-01-08-restore-deletes-what-it-did-not-write.md)
 - [`restore --dir` replaced an earlier restore before it had checked the backup's files](2027-01-08-restore-replaces-before-it-checks.md)
 - [`restore --dir` could not be repeated if it was stopped while it wrote the nodes' folders](2027-01-08-restore-stopped-while-writing-folders.md)
-- [A backup under load started over again and again](2027-01-09-a10-backups-start-over-under-load.md)
+- [A backup under load started over again and again (fixed in part)](2027-01-09-a10-backups-start-over-under-load.md)
 - [Damage to an older snapshot showed only in a restore](2027-01-09-a7-older-snapshots-rot-unseen.md)
 - [A late delete could leave a bucket's snapshot without a file](2027-01-09-a8-late-delete-spoils-a-snapshot.md)
 - [Each backup asked the bucket for every file of 62 days, one at a time](2027-01-09-backup-asks-for-every-old-file.md)
@@ -48,6 +48,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A restore leaves out a file that only its backup has](2027-01-09-restore-leaves-out-a-file-in-no-bucket.md)
 - [A backup that is overtaken and then crashes leaves files in its bucket (open)](2027-01-09-overtaken-backup-leaves-files.md)
 - [After a restore, the manual left the gap's clicks in Kafka](2027-01-09-senders-not-rewound-after-a-restore.md)
+- [No backup is taken while one replica of a click shard serves (open)](2027-01-10-no-backup-beside-a-failing-click-replica.md)
 
 ## Changing the nodes
 
@@ -89,17 +90,17 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The clock of the machine that ran `init` became the stamps](2027-01-07-created-in-the-future.md)
 - [Two leads on the cluster time](2027-01-07-leads-on-time.md)
 - [A cluster that lost its `clock` files believed any wall clock](2027-01-07-lost-clock-files.md)
-- [A steady share of old clicks holds the cluster time back for good (open)](2027-01-07-old-clicks-hold-the-pull.md)
+- [A steady share of old clicks holds the cluster time back for a day (open)](2027-01-07-old-clicks-hold-the-pull.md)
 - [An old `clock` file won over a newer one](2027-01-07-old-clock-file-wins.md)
 - [Hours overlapped where the clocks change by half an hour](2027-01-07-short-hour.md)
 - [`status` blamed the clock of a node that was only starting](2027-01-07-starting-clock-blamed.md)
 - [A rule failed for good if the cluster time leapt during one of its steps](2027-01-07-time-leaps-during-a-step.md)
 - [A void stopped waiting at the leap that let its click in](2027-01-07-void-lost-at-a-leap.md)
 - [A rescued retraction was dropped if the clock leapt under it](2027-01-08-retraction-screened-twice.md)
-- [After a restore, the seals of lost days named no gap (K108)](2027-01-09-k108-lost-days-name-no-gap.md)
-- [A long gap couldn't be replayed before it was accepted, and its credit was rejected (K109)](2027-01-09-k109-gap-cannot-be-replayed.md)
-- [Catching up made replayed late clicks too old, and the time ran before `found` (K110)](2027-01-09-k110-catching-up-ages-late-clicks.md)
-- [After a long stop the Kafka sink held the clock back, or aged its own backlog (K111)](2027-01-09-k111-sink-and-the-lagging-clock.md)
+- [After a restore, the seals of lost days named no gap](2027-01-09-k108-lost-days-name-no-gap.md)
+- [A long gap couldn't be replayed before it was accepted, and its credit was rejected](2027-01-09-k109-gap-cannot-be-replayed.md)
+- [Catching up made replayed late clicks too old, and the time ran before `found`](2027-01-09-k110-catching-up-ages-late-clicks.md)
+- [After a long stop the Kafka sink held the clock back, or aged its own backlog](2027-01-09-k111-sink-and-the-lagging-clock.md)
 
 ## Cold storage
 
@@ -185,9 +186,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Kafka Connect could skip a record that failed in a converter](2027-01-09-a5-converter-failure-skips-a-record.md)
 - [A Kafka worker's own consumer settings could lose records](2027-01-09-a6-workers-consumer-settings-lose-records.md)
 - [Behind a TCP balancer, the Java client stayed on a node that was cut off](2027-01-09-client-stays-on-a-cut-off-node.md)
-- [`credits send` entered a charge as a credit (K104)](2027-01-09-k104-charge-entered-as-credit.md)
-- [`void` voided the rows that a sheet left unmarked (K105)](2027-01-09-k105-unmarked-rows-voided.md)
-- [The Kafka sink stored a binary id in base64, and billed a null cost (K106)](2027-01-09-k106-sink-misreads-bytes-and-defaults.md)
+- [`credits send` entered a charge as a credit](2027-01-09-k104-charge-entered-as-credit.md)
+- [`void` voided the rows that a sheet left unmarked](2027-01-09-k105-unmarked-rows-voided.md)
+- [The Kafka sink stored a binary id in base64, and billed a null cost](2027-01-09-k106-sink-misreads-bytes-and-defaults.md)
 - [Fluent Bit and syslog-ng could repeat one batch for ever](2027-01-09-k130-shippers-repeat-for-ever.md)
 - [The Kafka sink committed voids that came too late to work](2027-01-09-k131-sink-commits-lagging-voids.md)
 - [Dead letters expired before the time to backfill them was over](2027-01-09-k132-dead-letters-expire.md)
@@ -207,13 +208,13 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After a fork, a follower that had every entry stayed not ready](2027-01-07-follower-chases-a-lost-entry.md)
 - [A control shard that had lost history forgot nodes that served](2027-01-07-forgotten-roster.md)
 - [After a fork, a rescued duplicate was billed as a second click](2027-01-07-fork-bills-a-duplicate.md)
-- [After a fork, clicks that are over a day old are not billed (open)](2027-01-07-fork-clicks-too-old.md)
+- [After a fork, clicks that are over a day old were not billed](2027-01-07-fork-clicks-too-old.md)
 - [After a fork, the rescued voids of a retracted rule stood](2027-01-07-fork-voids-of-a-retracted-rule.md)
 - [A fork's losing side was deleted if its node had been drained](2027-01-07-fork-witness-drained.md)
 - [A founder that was lost before the founding ended left a cluster that was never founded](2027-01-07-founder-lost-before-the-founding.md)
 - [Two founders with new data folders never founded the cluster](2027-01-07-founders-with-new-data-folders.md)
 - [An emptied node was healthy before it had its archive again](2027-01-07-healthy-without-its-archive.md)
-- [A fork loses a confirmed void with no time, if it is the last entry (open)](2027-01-07-last-void-lost-in-a-fork.md)
+- [A fork lost a confirmed void with no time, if it was the last entry](2027-01-07-last-void-lost-in-a-fork.md)
 - [A machine that was put back erased confirmed clicks](2027-01-07-machine-put-back.md)
 - [A mend replaced a right history with a wrong one](2027-01-07-mends-of-right-histories.md)
 - [A node that returned from a fork was ready before its clicks were stored again](2027-01-07-ready-before-the-rescue.md)
@@ -230,9 +231,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After a fork, a replica's manifest never grew again](2027-01-08-listing-of-a-lost-history.md)
 - [A dropped log is deleted before it is compared](2027-01-09-dropped-log-deleted-uncompared.md)
 - [A returning node undid all that was confirmed since a recovery](2027-01-09-k121-returning-node-undid-a-recovery.md)
-- [An earlier host's boot mark proved an old copy (K90)](2027-01-09-k90-earlier-host-proved-an-old-copy.md)
-- [`lost-disks-are-gone` outlived its loss, and gave up two intact disks (K91)](2027-01-09-k91-consent-outlived-its-loss.md)
-- [A late `nodes trust` vouched for another disk (K92)](2027-01-09-k92-late-word-vouched-for-another-disk.md)
+- [An earlier host's boot mark proved an old copy](2027-01-09-k90-earlier-host-proved-an-old-copy.md)
+- [`lost-disks-are-gone` outlived its loss, and gave up two intact disks](2027-01-09-k91-consent-outlived-its-loss.md)
+- [A late `nodes trust` vouched for another disk](2027-01-09-k92-late-word-vouched-for-another-disk.md)
 - [A resend called a confirmed click known, and deleted its only copy](2027-01-09-k122-resend-called-a-click-known.md)
 - [A rule that was done lost its voids, and still claimed them](2027-01-09-k123-done-rule-lost-its-voids.md)
 - [After lost history, cursors of the feed and of spend passed over new entries](2027-01-09-k124-cursors-skip-after-lost-history.md)
@@ -358,6 +359,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A torn block that gives an I/O error ends a shard (open)](2027-01-09-unreadable-torn-block-ends-shard.md)
 - [A follower told of no mend for a wrong verdict run](2027-01-09-wrong-verdict-run-was-discarded-untold.md)
 - [A read error that passed cost a log a confirmed write](2027-01-10-read-error-drops-a-confirmed-write.md)
+- [A former leader still pulled the time past a backlog that came every 50 s](2027-01-10-former-leader-still-pulls.md)
+- [A new machine voted with the disk that a moved node had left (open)](2027-01-10-new-machine-never-heard-of-a-move.md)
+- [A sender that pauses before a repeat and after it is passed by the time (open)](2027-01-10-pauses-around-a-repeat.md)
 
 ## Seals and audits
 
@@ -422,8 +426,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The console could not retract a recent void of a click over 62 days old](2027-01-08-console-old-click.md)
 - [The console did not say that an old click was still void](2027-01-08-console-unlisted-void.md)
 - [The console showed other amounts than those that count, and misleading words](2027-01-09-console-shows-other-amounts.md)
-- [The console entered a credit twice (K107)](2027-01-09-k107-console-credits-twice.md)
+- [The console entered a credit twice](2027-01-09-k107-console-credits-twice.md)
 - [After a credit's answer was lost, the console showed stale words](2027-01-09-console-misleads-after-a-lost-answer.md)
+- [The console let an earlier credit pass for a new one (open)](2027-01-10-console-hides-a-refused-credit.md)
 
 ## Tokens and certificates
 
@@ -444,14 +449,14 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A revoked token still acted](2027-01-07-revoked-token-acts.md)
 - [After a restart with no quorum, `status` took only the `admin` token](2027-01-07-status-needs-the-admin-token.md)
 - [Each refresh read all pages of the tokens itself](2027-01-07-token-pages-read-many-times.md)
-- [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set](2027-01-07-which-token.md)
+- [`--dir` used the admin token though `$CLICKLEDGER_TOKEN` was set (part of K70)](2027-01-07-which-token.md)
 - [A node that was cut off honoured a revoked token for an hour (still so for sending clicks)](2027-01-09-a34-cut-off-node-honours-a-revoked-token.md)
 - [A removed portal key or replaced admin token could go on working](2027-01-09-a36-removed-keys-work-until-a-restart.md)
 - [No alert warned that a token was about to expire](2027-01-09-a38-no-warning-before-a-token-expires.md)
 - [False tokens blocked sign-ins through the portal](2027-01-09-k137-false-tokens-block-sign-ins.md)
 - [With `ca.key` lost, a dead machine of three could not be replaced](2027-01-09-k141-lost-authority-and-machine.md)
 - [An unused key in the portal's set kept a node from starting](2027-01-09-k142-portal-key-stops-node.md)
-- [Old notes brought revoked tokens back (K93)](2027-01-09-k93-notes-revived-revoked-tokens.md)
+- [Old notes brought revoked tokens back](2027-01-09-k93-notes-revived-revoked-tokens.md)
 - [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
 - [A node that got only heartbeats honoured a revoked token past the minute](2027-01-09-heartbeats-keep-a-revoked-token.md)
 
@@ -463,7 +468,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The upgrade's steps worked only once on a machine](2027-01-07-second-upgrade-of-a-machine.md)
 - [The systemd unit didn't wait for other disks, and an upgrade dropped their paths](2027-01-07-unit-and-other-disks.md)
 - [`status --wait` stopped an upgrade that would have cured a stuck day](2027-01-07-wait-amid-an-upgrade.md)
-- [A fork beside a node of the earlier release stops the shards (open)](2027-01-08-fork-beside-the-earlier-release.md)
+- [A fork beside a node of the earlier release stopped the shards](2027-01-08-fork-beside-the-earlier-release.md)
 - [Before `upgrade finish`, a forked replica never served again](2027-01-08-fork-unseen-under-version-1.md)
 - [Before `upgrade finish`, going on from a survivor billed clicks twice](2027-01-08-lost-history-before-upgrade-finish.md)
 - [A founder that 0.2.0 had replaced never started its replicas after the upgrade](2027-01-08-replaced-founder-waits-for-a-roster.md)
@@ -473,6 +478,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [0.3.0 and later releases differed past an id's 200th verdict](2027-01-09-k138-releases-differ-past-200-verdicts.md)
 - [`upgrade finish` answered early, and 0.3.0's `verify` refused a new export of its own seal](2027-01-09-k139-finish-and-old-verify.md)
 - [The way back to 0.3.0 hides the rows of a lost history](2027-01-09-way-back-hides-rescued-rows.md)
+- [After a spell on 0.4.0, a restore left out files that no bucket had](2027-01-10-way-back-forgets-lost-files.md)
 
 ## Voids and rules
 
@@ -543,3 +549,5 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A node that had lost its leads pulled the time past a backlog](2027-01-09-former-leader-pulls-past-a-backlog.md)
 - [A resend still bills some ids wrongly, and lists none of them (open)](2027-01-09-resend-misplaces-voids.md)
 - [One mark that could not be read kept other rules from getting their voids back](2027-01-09-unreadable-mark-blocks-done-rules.md)
+- [The time was pulled past a backlog that waited for one shard](2027-01-10-pull-passes-a-waiting-backlog.md)
+- [Voids were refused for notes that agree with them (open)](2027-01-10-sound-voids-refused.md)
