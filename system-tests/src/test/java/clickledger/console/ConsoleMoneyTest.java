@@ -256,6 +256,7 @@ class ConsoleMoneyTest {
         browser.type("reason", reason);
         browser.type("public_reason", reason);
         enter(47, "3");
+        browser.seesInCard("New entry", "Entered:", "advertiser 47");
         browser.seesInCard("Entries, oldest first", "3.00");
         browser.open("/credits");
         browser.seesIn("table", "Advertiser", reason);
