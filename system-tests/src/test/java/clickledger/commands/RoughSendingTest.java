@@ -86,6 +86,18 @@ class RoughSendingTest {
     }
 
     @Test
+    void aRejectedCurrencyIsNamedByItsColumn() throws IOException {
+        String rows = "click_id,advertiser_id,ad_id,event_time,cost_micros,currency_code,currency\n"
+                + "coded,1,1,%1$s,5,EUR,\nplain,1,1,%1$s,5,,EUR\n".formatted(NOON);
+
+        Command imported = Command.run(cluster.local().directory(), "import", file("euros.csv", rows));
+
+        assertThat(imported.err())
+                .contains("euros.csv:2: currency_code is 'EUR'", "euros.csv:3: currency is 'EUR'")
+                .containsOnlyOnce("rename that column");
+    }
+
+    @Test
     void aBackfillsDuplicatesAreInTheMostThatItMayHaveCost() throws IOException {
         String file =
                 file("old.csv", "click_id,advertiser_id,ad_id,event_time,cost_micros\nold,1,1," + NOON + ",7000000\n");

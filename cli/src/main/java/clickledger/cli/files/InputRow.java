@@ -69,6 +69,17 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
         return codes.isEmpty() ? null : codes.getFirst();
     }
 
+    /** The column that {@link #currency} is taken from, if that has another name. */
+    @Nullable
+    String strayCurrencyColumn() {
+        return cells.containsKey("currency")
+                ? null
+                : strays().stream()
+                        .filter(name -> meaningsOf(name).anyMatch(StrayValue.CURRENCY::equals))
+                        .findFirst()
+                        .orElse(null);
+    }
+
     String text(String field) {
         return cell(field).text();
     }

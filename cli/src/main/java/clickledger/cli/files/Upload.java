@@ -99,7 +99,20 @@ final class Upload<T> {
         }
     }
 
-    private record Sent<T>(Path file, long line, @Nullable T item, CompletableFuture<Outcome> outcome) {}
+    private record Sent<T>(
+            Path file,
+            long line,
+            @Nullable T item,
+            @Nullable String currencyColumn,
+            CompletableFuture<Outcome> outcome) {
+        /** The cluster knows the currency only by the name that it was sent under. */
+        String inItsOwnTerms(String problem) {
+            return currencyColumn == null || !problem.startsWith("currency is ")
+                    ? problem
+                    : currencyColumn + problem.substring("currency".length())
+                            + "; if the amount is already converted, rename that column";
+        }
+    }
 
     private record LeftOut(long firstLine, long rows) {}
 
@@ -179,7 +192,7 @@ final class Upload<T> {
                         if (flaw != null) {
                             throw new BadRow(flaw);
                         }
-                        add(new Sent<>(file, line, item, submit(client, line, item)));
+                        add(new Sent<>(file, line, item, row.strayCurrencyColumn(), submit(client, line, item)));
                     } catch (BadRow | IllegalArgumentException bad) {
                         badRow(line, String.valueOf(bad.getMessage()));
                     }
@@ -188,7 +201,7 @@ final class Upload<T> {
                 @Override
                 public void badRow(long line, String problem) {
                     Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-                    add(new Sent<>(file, line, null, CompletableFuture.completedFuture(rejected)));
+                    add(new Sent<>(file, line, null, null, CompletableFuture.completedFuture(rejected)));
                 }
 
                 @Override
@@ -254,7 +267,7 @@ final class Upload<T> {
         counts.merge(outcome.status(), 1L, Long::sum);
         if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
             String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
-            tell(sent.file(), sent.line(), problem);
+            tell(sent.file(), sent.line(), sent.inItsOwnTerms(problem));
         }
         if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
             progressAtNs = System.nanoTime();
