@@ -9,7 +9,7 @@ import { formatMinute } from "../lib/time.js";
 import { confirmed, field, form, idField, reasonField } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { card, note, notice } from "../ui/parts.js";
-import { markNoted, markSeen, markSent, newCreditId, unanswered } from "./unanswered.js";
+import { digestOf, markNoted, markSeen, markSent, newCreditId, unanswered } from "./unanswered.js";
 
 /** @typedef {import("./unanswered.js").Sent} Sent */
 
@@ -76,8 +76,9 @@ export function entryCard(visit, listAgain) {
     fill(earlier);
     // After a reload, the entry before would pass for this one.
     history.replaceState(null, "", changed(visit, { entered: undefined }));
-    awaited.set(creditId, { creditId, advertiser, micros });
-    markSent({ creditId, advertiser, micros });
+    const sent = { creditId, advertiser, micros, digest: digestOf(contentOf(values)) };
+    awaited.set(creditId, sent);
+    markSent(sent);
     const notEntered = await send(values, creditId, signal);
     if (signal.aborted) return null;
     // Not as the form's outcome, which an edit in the meantime would keep from being shown.
@@ -102,6 +103,18 @@ function microsOf({ amount, direction }) {
   const micros = BigInt(units + fraction.padEnd(MICRO_DIGITS, "0"));
   if (micros === 0n) throw new Error("The amount must be more than 0.");
   return direction === "credit" ? micros : -micros;
+}
+
+/** @param {Record<string, string>} values */
+function contentOf(values) {
+  return {
+    amount_micros: microsOf(values),
+    kind: values.kind,
+    reason: values.reason,
+    public_reason: values.public_reason || null,
+    ad_id: values.ad || null,
+    service_period: values.day || null,
+  };
 }
 
 /**
@@ -138,13 +151,9 @@ async function send(values, creditId, signal) {
     const { duplicate } = await write("/v1/credits", {
       credit_id: creditId,
       advertiser_id: values.advertiser,
+      ...contentOf(values),
       // Fifteen digits are exact in a number.
       amount_micros: Number(microsOf(values)),
-      kind: values.kind,
-      reason: values.reason,
-      public_reason: values.public_reason || null,
-      ad_id: values.ad || null,
-      service_period: values.day || null,
     });
     return (
       duplicate > 0 &&
@@ -190,7 +199,7 @@ function lookUp(creditId, signal, render) {
  * @param {Api.Credit | undefined} entry
  * @param {(creditId: string) => void} forget
  */
-function lostAnswerNotice({ advertiser, creditId, isNoted }, entry, forget) {
+function lostAnswerNotice({ advertiser, creditId, digest, isNoted }, entry, forget) {
   if (isNoted && !entry) return null;
   function dismiss() {
     if (entry) forget(creditId);
@@ -200,11 +209,25 @@ function lostAnswerNotice({ advertiser, creditId, isNoted }, entry, forget) {
   const element = notice(
     "warn",
     entry
-      ? ["Its answer was lost, but this was stored: ", entryWords(entry), ". "]
+      ? storedWords(entry, digest)
       : `Your last entry for advertiser ${advertiser} got no answer, and is not stored so far. Enter it again; it counts once. `,
     h("button", { type: "button", click: dismiss }, "Understood"),
   );
   return element;
+}
+
+/**
+ * @param {Api.Credit} entry
+ * @param {string} digest of the last entry that was sent with its id
+ */
+function storedWords(entry, digest) {
+  return digestOf(entry) === digest
+    ? ["Its answer was lost, but this was stored: ", entryWords(entry), ". "]
+    : [
+        "Your last entry was not entered, because your earlier try was stored: ",
+        entryWords(entry),
+        ". To add the last one too, press Understood and enter it again. ",
+      ];
 }
 
 /** @param {Api.Credit} entry */

@@ -9,6 +9,7 @@ import { session } from "../lib/session.js";
  * @property {string} creditId
  * @property {string} advertiser
  * @property {string} micros tells which of an advertiser's unanswered entries is being repeated
+ * @property {string} digest of the last entry that was sent with this id
  * @property {boolean} [isNoted] whether the user has read that it is not stored so far
  */
 
@@ -25,6 +26,16 @@ export function unanswered() {
 
 export function newCreditId() {
   return `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;
+}
+
+/**
+ * Tells entries apart without keeping their reasons in the browser. A page that is served over plain HTTP has no `crypto.subtle`.
+ * @param {Pick<Api.Credit, "amount_micros" | "kind" | "reason" | "public_reason" | "ad_id" | "service_period">} entry
+ */
+export function digestOf({ amount_micros, kind, reason, public_reason, ad_id, service_period }) {
+  const text = JSON.stringify([String(amount_micros), kind, reason, public_reason, ad_id, service_period]);
+  const bytes = new TextEncoder().encode(text);
+  return String(bytes.reduce((sum, byte) => (sum * 257n + BigInt(byte)) % (2n ** 61n - 1n), 0n));
 }
 
 /** @param {Sent} sent */

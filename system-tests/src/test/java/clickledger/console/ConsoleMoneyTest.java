@@ -112,6 +112,38 @@ class ConsoleMoneyTest {
     }
 
     @Test
+    void anEarlierTryDoesNotPassForAnotherEntryWhoseAnswerWasLost() {
+        browser.type("ad", "1");
+        fillIn(67, "80");
+        Object held = confirmAndHold();
+        browser.reload();
+        browser.seesInCard("New entry", "advertiser 67 got no answer");
+        change("/v1/credits", held);
+        browser.type("ad", "2");
+        fillIn(67, "80");
+        confirmAndHold();
+        browser.reload();
+
+        browser.seesInCard("New entry", "was not entered, because", "advertiser 67, for ad 1");
+        browser.click("Understood");
+        browser.type("ad", "2");
+        enter(67, "80");
+        browser.seesInCard("New entry", "Entered:", "advertiser 67, for ad 2");
+        assertThat(microsOf(67)).containsExactly(80_000_000L, 80_000_000L);
+    }
+
+    @Test
+    void aStoredEntryWithEveryFieldIsKnownAsTheOneThatWasSent() {
+        browser.type("ad", "9007199254740993");
+        browser.setTime("day", "2027-01-05");
+        browser.type("public_reason", " Déjà \"vu\" ");
+        enterWithNoAnswer(68, "0.10");
+        browser.reload();
+
+        browser.seesInCard("New entry", "this was stored", "for the day 2027-01-05");
+    }
+
+    @Test
     void twoTabsUnansweredEntriesForOneAdvertiserEachCountOnce() {
         fillIn(64, "5");
         browser.seesIn("dialog", "5.00");
