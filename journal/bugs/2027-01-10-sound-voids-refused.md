@@ -1,4 +1,4 @@
-# Voids were refused for notes that agree with them (open)
+# Voids were refused for notes that agree with them
 
 **Found by** the independent check of notes and unanswered credits, made by a model. It came with [judging unknown fields by their values](2027-01-09-charge-marked-otherwise.md).
 
@@ -15,11 +15,14 @@
 `import` also refuses a line with a converted cost and `"currency_code": "EUR"`, which the API counts. So the manual's steps for a shipper after a restore leave such clicks out until the field is renamed.
 The error names `currency`, which the line doesn't have. Nothing here is silent.
 
-**Fixed in part.** The words for a reversal no longer refuse a void, and a `1` with a sign or a `%` is no flag. On a real node the four voids of the last two rows are now taken.
+**Fix.** The words for a reversal no longer refuse a void, and a `1` with a sign or a `%` is no flag. On a real node the four voids of the last two rows are now taken.
 A positive credit with such a word is still refused, since it may as well reverse a credit. A void that uses it to mean a retraction voids, as on 0.4.0.
 The steps for a shipper after a restore now say to rename such a currency's field.
 
-**Left to try.** Let no flag acquit beside one that convicts, which needs all of an item's fields at once. Have `import` name the real column.
+A flag that clears a click of one fault now passes beside a field that finds another. Alone it still refuses the void, and so do `"valid": true` and `"false_positive": true` beside anything.
+The words that convict are a short list, so a void with `"is_fraud": false` and a category of the vendor's own is still refused. Ignoring such flags altogether would void cleared clicks in silence.
+`import` still rejects the converted cost, since it can't tell it from one that is not converted. Its error now names the column and says to rename it.
 
-**Tests.** Five cases of `StrayValueTest.aVendorsEvidencePasses`, seen failing without the fix. `aFlagThatAcquitsPassesBesideOneThatConvicts` is expected to fail.
-The script, `known-issues/operator/sound_items_refused.py` in the system tests' resources, still shows the first row and `import`.
+**Tests.** Five cases of `StrayValueTest.aVendorsEvidencePasses`, `aFlagThatAcquitsPassesBesideOneThatConvicts`, two cases of `MoneyColumnsTest.notesAndAClicksOwnFieldsSpoilNoVoid` and
+`RoughSendingTest.aRejectedCurrencyIsNamedByItsColumn`, all seen failing without their fix. On a real node the finder's script had all eight voids taken, as did its control.
+It also asked `import` to take the line, which it doesn't, and is deleted.

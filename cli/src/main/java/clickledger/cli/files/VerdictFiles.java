@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Files of verdicts, to send or to retract. A plain list of click ids is enough; the rest has defaults. */
@@ -125,13 +126,15 @@ public final class VerdictFiles {
         boolean copiesClick = row.cells().containsKey("event_time")
                 && (row.cells().containsKey("received_at")
                         || names.stream().map(ColumnNames::key).anyMatch("adid"::equals));
+        Set<StrayValue> said = names.stream().flatMap(row::meaningsOf).collect(Collectors.toSet());
         for (String name : names) {
             StrayField stray =
                     copiesClick && OF_A_CLICK.contains(ColumnNames.key(name)) ? StrayField.NOTE : StrayField.of(name);
             if (stray.spoilsVerdict(row.cells()::containsKey)) {
                 throw new BadRow(stray.refusal(name));
             }
-            if (action == Verdict.Action.VOID && row.meaningsOf(name).anyMatch(StrayValue::contradictsAVoid)) {
+            if (action == Verdict.Action.VOID
+                    && row.meaningsOf(name).anyMatch(meaning -> meaning.contradictsAVoid(said))) {
                 throw new BadRow(StrayValue.refusalOfVoid(name, row.text(name)));
             }
         }

@@ -143,6 +143,8 @@ class MoneyColumnsTest {
             strings = {
                 "click_id,score,type,case_id,percent\nc,1,bot,7,",
                 "click_id,advertiser_id,Account\nc,17,Acme",
+                "click_id,fraud,ivt\nc,true,false",
+                "click_id,is_fraud,category\nc,false,accidental",
                 "click_id,advertiser_id,Ad ID,event_time,cost_micros,source,currency\nc,17,1,1799150403000,5,pub,USD"
             })
     void notesAndAClicksOwnFieldsSpoilNoVoid(String rows) throws IOException {

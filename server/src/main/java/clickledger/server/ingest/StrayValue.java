@@ -26,6 +26,10 @@ public enum StrayValue {
     REVERSAL("reverse reversed reversal"),
     /** It finds for the click. */
     ACQUITTAL("notfraud nofraud falsepositive"),
+    /** A flag that clears the click of one fault, as {@code "ivt": false} does. It may have another. */
+    PARTIAL_ACQUITTAL(""),
+    /** It finds a fault with the click. */
+    CONVICTION("accidental"),
     /** A number under a bare {@code %} or {@code $}. */
     SHARE(""),
     CURRENCY(""),
@@ -46,6 +50,10 @@ public enum StrayValue {
 
     private static final Set<String> FINDINGS = Set.of("verdict", "decision", "classification", "label", "outcome");
     private static final Set<String> GUILT = Set.of("fraud", "fraudulent", "invalid", "ivt");
+
+    /** These convict if they are set, but a click that is none of them is not cleared by that. */
+    private static final Set<String> FAULTS = Set.of("bot", "farm", "clickfarm");
+
     private static final Set<String> CURRENCY_CODES = Currency.getAvailableCurrencies().stream()
             .map(Currency::getCurrencyCode)
             .collect(toUnmodifiableSet());
@@ -105,10 +113,16 @@ public enum StrayValue {
 
     /** A flag's name is its value, as in {@code debit_flag} and {@code is_fraud}. */
     private static StrayValue ofFlag(String subject, boolean isSet) {
-        if (isSet ? HONEST.contains(subject) : GUILT.contains(subject)) {
-            return ACQUITTAL;
+        if (!isSet) {
+            return GUILT.contains(subject) ? PARTIAL_ACQUITTAL : NOTE;
         }
-        return isSet && subject.length() > 1 ? BY_WORD.getOrDefault(subject, NOTE) : NOTE;
+        if (GUILT.contains(subject) || FAULTS.contains(subject)) {
+            return CONVICTION;
+        }
+        if (HONEST.contains(subject)) {
+            return subject.equals("human") ? PARTIAL_ACQUITTAL : ACQUITTAL;
+        }
+        return subject.length() > 1 ? BY_WORD.getOrDefault(subject, NOTE) : NOTE;
     }
 
     private static String subject(String name) {
@@ -141,8 +155,12 @@ public enum StrayValue {
                 || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING || this == REVERSAL);
     }
 
-    public boolean contradictsAVoid() {
-        return this == UNDOING || this == ACQUITTAL || this == SHARE;
+    /** Beside the meanings of all of the item's unknown fields. */
+    public boolean contradictsAVoid(Set<StrayValue> said) {
+        return this == UNDOING
+                || this == ACQUITTAL
+                || this == SHARE
+                || (this == PARTIAL_ACQUITTAL && !said.contains(CONVICTION));
     }
 
     public static String refusalOfCredit(String shownName, String text, long amountMicros) {

@@ -42,7 +42,9 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     /** The item's first unknown field of each kind. */
     private final Map<StrayField, String> strays = new EnumMap<>(StrayField.class);
 
-    private @Nullable String refusalOfVoid;
+    /** The item's unknown fields, by what their values say. */
+    private final Map<StrayValue, Map.Entry<String, String>> said = new EnumMap<>(StrayValue.class);
+
     private String verdictId = "";
     private Action action = Action.VOID;
     private String reason = "";
@@ -82,13 +84,14 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     void beginItem() {
         super.beginItem();
         strays.clear();
-        refusalOfVoid = null;
+        said.clear();
     }
 
     @Override
     void addUnknown(String name, String text) {
-        if (refusalOfVoid == null && StrayValue.of(name, text).contradictsAVoid()) {
-            refusalOfVoid = StrayValue.refusalOfVoid(name, text);
+        StrayValue meaning = StrayValue.of(name, text);
+        if (meaning != StrayValue.NOTE) {
+            said.putIfAbsent(meaning, Map.entry(name, text));
         }
         strays.putIfAbsent(kinds.of(name), name);
     }
@@ -109,7 +112,13 @@ final class VerdictReader extends ItemReader<VerdictPart> {
         if (action != Action.VOID) {
             return null;
         }
-        return refusalOfVoid != null ? refusalOfVoid : VerdictTexts.faultOfVoidId(verdictId);
+        for (var field : said.entrySet()) {
+            if (field.getKey().contradictsAVoid(said.keySet())) {
+                return StrayValue.refusalOfVoid(
+                        field.getValue().getKey(), field.getValue().getValue());
+            }
+        }
+        return VerdictTexts.faultOfVoidId(verdictId);
     }
 
     @Override

@@ -124,10 +124,38 @@ class StrayValueTest {
         assertThat(faultOfVerdict("void", field)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'fraud':false,'invalid':true",
+                "'fraud':true,'ivt':false",
+                "'human':true,'farm':true",
+                "'is_fraud':false,'category':'accidental'"
+            })
+    void aFlagThatAcquitsPassesBesideOneThatConvicts(String fields) {
+        assertThat(faultOfVerdict("void", fields)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'fraud':false,'invalid':false",
+                "'human':true,'farm':false",
+                "'is_fraud':false,'check':'fraud'",
+                "'fraud':true,'valid':true",
+                "'fraud':true,'false_positive':true",
+                "'ivt':false,'fraud':true,'x':'undo'"
+            })
+    void aVoidIsRefusedIfNothingConvictsOrTheWholeClickIsCleared(String fields) {
+        assertThat(faultOfVerdict("void", fields)).contains("would void the whole click");
+    }
+
     @Test
-    @KnownIssue(failsWith = "would void the whole click")
-    void aFlagThatAcquitsPassesBesideOneThatConvicts() {
-        assertThat(faultOfVerdict("void", "'fraud':false,'invalid':true")).isNull();
+    void aConvictionSpeaksOnlyForItsOwnItem() {
+        String lines = "{%1$s,'action':'void','fraud':true}\n{%1$s,'action':'void','ivt':false}\n".formatted(VERDICT);
+        ParsedBatch<?> batch = new ParsedBatch<>(new VerdictReader("vendor"), ShardMap.initial(1, 1), 0);
+        BatchParser.parse(Bytes.of(lines.replace('\'', '"').getBytes(UTF_8)), BodyFormat.NDJSON, batch);
+        assertThat(batch.invalid()).hasSize(1);
     }
 
     @Test
