@@ -32,7 +32,7 @@ Nothing in B touches X or reaches node 3, so the two have the same files, clocks
 Nor can Y refuse B: it can't tell whether X is gone for good, which is when the word is needed. It could only delay the word until X's lease is over, by a clock again.
 
 A is `PutBackTest.aBareMajorityOfKilledProcessesNeverWaits`. B is `aMoveThatIsUndoneAtOnceLosesNothing`, which is marked as a known issue.
-By the code, the gap also opens if those who heard of the run on Y all forget it within the 5 minutes: by a crash before they have stored its mark, or by being replaced. The second [has since been shown](2027-01-10-new-machine-never-heard-of-a-move.md) on real nodes.
+The gap also opened if those who heard of the run on Y all forgot it within the 5 minutes: by a crash before they had stored its mark, or by being replaced. Both have [a fix of their own](2027-01-10-new-machine-never-heard-of-a-move.md).
 
 **Tests.** `PutBackTest.theBootMarksOfAnEarlierHostProveNoLaterCopy` failed in 6 of its 12 schedules before the fix, and `bootMarksEndMinutesAfterTheirNodeHasLeft` forked. `BootMarksTest` has each rule alone.
 On real nodes, the case that first showed the bug now seals all 401.

@@ -67,10 +67,10 @@ class PutBackTest {
         run(nodes, PutBackSchedule::undoAMoveThatOnlyTheWitnessesSaw);
     }
 
-    @Test
-    @KnownIssue(failsWith = "an election with the disk that was left behind")
-    void aNewMachineKnowsOfAMoveThatItNeverSaw() {
-        new PutBackSchedule(FIRST_SEED, 3).undoAMoveBesideNewMachines();
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aNewMachineKnowsOfAMoveThatItNeverSaw(int nodes) {
+        run(nodes, PutBackSchedule::undoAMoveBesideNewMachines);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package clickledger.cluster.group;
 
+import clickledger.cluster.log.MemberMark;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
@@ -17,13 +18,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's decisions on who votes, each behind a read barrier and a roll call. A replica that is wanted first learns the log. Once it has
- * caught up it is added, or swapped for its node's earlier incarnation, in one joint change. It runs on the node's loop.
+ * caught up, and holds the voters' marks, it is added, or swapped for its node's earlier incarnation, in one joint change. It runs on the node's loop.
  */
 public final class Membership {
     /** For how long a node stays invited after the last {@link PlaceReplicas} that named it. */
@@ -37,14 +39,22 @@ public final class Membership {
     private final NodeLoop loop;
     private final Transport transport;
     private final IntPredicate serves;
+    private final Predicate<Apply> knowsTheVoters;
     private final Map<Integer, Learner> learners = new TreeMap<>();
 
     private List<Integer> invited = List.of();
     private long invitedMs;
 
-    /** Sent to the leader, again and again, by a replica that doesn't serve yet, doesn't vote, or hears from no leader. */
+    /**
+     * Sent to the leader, again and again, by a replica that doesn't serve yet, doesn't vote, or hears from no leader.
+     *
+     * @param marks those that its node has synced of the shard's other logs
+     */
     @Format("voters.apply")
-    public record Apply(MemberId member, @Since(2) @Nullable History history) implements Request<Ruling> {}
+    public record Apply(
+            MemberId member,
+            @Since(2) @Nullable History history,
+            @Since(4) @Nullable List<MemberMark> marks) implements Request<Ruling> {}
 
     /** Which disks founded a replica's cluster, and where its log ends. */
     public record History(List<MemberId> founding, Base end) {}
@@ -74,8 +84,17 @@ public final class Membership {
     /** It has caught up if it holds what was committed when it last applied. */
     private record Learner(MemberId id, long commitIndex, long appliedMs) {}
 
-    /** @param serves whether a node has said that its replica of this shard serves */
-    public Membership(RaftMember member, NodeLoop loop, Transport transport, IntPredicate serves) {
+    /**
+     * @param serves whether a node has said that its replica of this shard serves
+     * @param knowsTheVoters whether an applicant's marks show each run of the voters that this node knows
+     */
+    public Membership(
+            RaftMember member,
+            NodeLoop loop,
+            Transport transport,
+            IntPredicate serves,
+            Predicate<Apply> knowsTheVoters) {
+        this.knowsTheVoters = knowsTheVoters;
         this.serves = serves;
         this.member = member;
         this.loop = loop;
@@ -86,7 +105,7 @@ public final class Membership {
     public CompletableFuture<Ruling> judge(Apply apply) {
         return asLeader(
                 !member.log().voters().contains(apply.member()),
-                () -> new Ruling(standing(apply.member()), member.log().commitIndex(), null));
+                () -> new Ruling(standing(apply), member.log().commitIndex(), null));
     }
 
     public CompletableFuture<PlaceReplicas.Placed> step(PlaceReplicas place) {
@@ -113,7 +132,8 @@ public final class Membership {
         });
     }
 
-    private Standing standing(MemberId applicant) {
+    private Standing standing(Apply apply) {
+        MemberId applicant = apply.member();
         Voters voters = member.log().voters();
         boolean settled = member.log().hasSettledVoters();
         if (voters.contains(applicant)) {
@@ -135,6 +155,7 @@ public final class Membership {
         teach();
         if (before != null
                 && before.id().equals(applicant)
+                && knowsTheVoters.test(apply)
                 && leadership
                         .followers()
                         .anyMatch(follower ->

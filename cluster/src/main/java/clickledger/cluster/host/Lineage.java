@@ -37,7 +37,9 @@ final class Lineage {
     /** The same for a replica whose history ends there. */
     static CompletableFuture<Membership.Ruling> apply(
             HostServices services, ShardId shard, MemberId self, Base end, long timeoutMs) {
-        return services.shards().callLeader(shard, new Membership.Apply(self, history(services, end)), timeoutMs);
+        Membership.Apply apply = new Membership.Apply(
+                self, history(services, end), services.identity().syncedMarks(shard));
+        return services.shards().callLeader(shard, apply, timeoutMs);
     }
 
     /** Two foundings that both have a leader would never meet otherwise, and the later would get all requests. */

@@ -77,7 +77,9 @@ final class MemberWatch {
                 member,
                 services.loop(),
                 services.transport(),
-                node -> services.shards().servingNodes(keeper.shard).contains(node));
+                node -> services.shards().servingNodes(keeper.shard).contains(node),
+                apply -> services.identity()
+                        .knowsTheVoters(keeper.shard, apply.member().node(), apply.marks()));
         nextTrimMs = services.nowMs();
         // On a full disk the log is opened again and again, and its first letters must not claim room.
         member.setFitness(new Fitness(false, services.space().isLow(), false, false), MAX_OPENING_BACKLOG_BYTES);

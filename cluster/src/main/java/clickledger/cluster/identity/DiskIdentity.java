@@ -4,6 +4,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Placement;
 import clickledger.cluster.log.LogLayout;
+import clickledger.cluster.log.MemberMark;
 import clickledger.cluster.log.RaftLog;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
@@ -47,6 +48,8 @@ public final class DiskIdentity {
     private final DiskLabel label;
     private final MarkFile marks;
     private final MarkFile peerMarks;
+    private final PeerMarks peers;
+    private final Directory directory;
     private final BootLease lease;
     private final BootMarks bootMarks;
     private final Founding founding;
@@ -64,6 +67,7 @@ public final class DiskIdentity {
             throws IOException {
         this.config = config;
         this.machine = machine;
+        this.directory = directory;
         layout = new LogLayout(machine.logSegmentBytes(), () -> directory.allows(FormatGate.RECYCLED_LOGS));
         loop = machine.loop();
         long newDiskId = randomId(machine);
@@ -86,7 +90,8 @@ public final class DiskIdentity {
                 new MemberId(label.node(), label.diskId()),
                 new RestoredShards(config.definition(), machine.data(), transport, directory),
                 label.blank() && marks.isEmpty() && config.generation() == 0);
-        vouching = new Vouching(loop, transport, directory, peerMarks, this::saveMarks);
+        peers = new PeerMarks(peerMarks, this::syncMarks);
+        vouching = new Vouching(loop, transport, directory, peers, this::saveMarks);
     }
 
     /**
@@ -127,6 +132,20 @@ public final class DiskIdentity {
         if (logs != null) {
             logs.recall(founder.incarnation());
         }
+    }
+
+    /** What this node has synced of the other nodes' marks in that shard. Null until an upgrade is finished. */
+    public @Nullable List<MemberMark> syncedMarks(ShardId shard) {
+        return directory.allows(FormatGate.PASSED_MARKS) ? peers.synced(shard) : null;
+    }
+
+    /**
+     * Whether a node with these {@link #syncedMarks} knows each run of the shard's voters that this one does. Otherwise it could
+     * make a quorum with the disk that one of them has left on an earlier host.
+     */
+    public boolean knowsTheVoters(ShardId shard, int node, @Nullable List<MemberMark> itsMarks) {
+        return !directory.allows(FormatGate.PASSED_MARKS)
+                || (itsMarks != null && vouching.isAllPassedOn(shard, node, itsMarks));
     }
 
     public FirstDisks firstDisks() {
@@ -252,13 +271,17 @@ public final class DiskIdentity {
     private void keepUp() {
         if (closed == null) {
             vouching.attest();
-            syncDue = true;
-            saveMarks();
+            syncMarks();
             loop.schedule(UPKEEP_MS, this::keepUp);
         }
     }
 
-    /** What is heard is written at once, so that it outlives the process, and all is synced once a second. */
+    private void syncMarks() {
+        syncDue = true;
+        saveMarks();
+    }
+
+    /** What is heard is written at once, so that it outlives the process, and all is synced once a second, or for a new run. */
     private void saveMarks() {
         if (closed == null && saving.isDone()) {
             boolean sync = syncDue;

@@ -1,6 +1,7 @@
 package clickledger.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toMap;
 
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.machine.Disk;
@@ -45,10 +46,13 @@ public final class MarkFile implements Closeable {
     private final Disk.Overwriter file;
     private final Map<Key, Slot> slots = new LinkedHashMap<>();
     private final Queue<Integer> freeOffsets = new ArrayDeque<>();
-    private final AtomicBoolean unsynced = new AtomicBoolean();
+
+    /** At first too, since a process that was killed may not have synced what it wrote. */
+    private final AtomicBoolean unsynced = new AtomicBoolean(true);
+
     private int sizeBytes;
 
-    /** Names a slot. In {@link #OWN} its node is the one that gave the mark, and in {@link #PEERS} the one that has the log. */
+    /** Names a slot. In {@link #OWN} its node is the one that gave the mark, and in {@link #PEERS} the one that has the log, negated if another passed the mark on. */
     public record Key(int node, String shard, long log) {
         public Key(int node, ShardId shard, long log) {
             this(node, shard.toString(), log);
@@ -62,6 +66,7 @@ public final class MarkFile implements Closeable {
         final int offset;
         volatile Note note;
         volatile boolean unwritten;
+        volatile Mark synced = Mark.NONE;
 
         Slot(int offset, Note note) {
             this.offset = offset;
@@ -96,6 +101,12 @@ public final class MarkFile implements Closeable {
     synchronized Mark get(Key key) {
         Slot slot = slots.get(key);
         return slot == null ? Mark.NONE : slot.note.mark();
+    }
+
+    /** What a power cut would leave at least. */
+    synchronized Mark getSynced(Key key) {
+        Slot slot = slots.get(key);
+        return slot == null ? Mark.NONE : slot.synced;
     }
 
     synchronized List<Note> notes(ShardId shard) {
@@ -139,10 +150,20 @@ public final class MarkFile implements Closeable {
     }
 
     void sync() throws IOException {
+        Map<Slot, Mark> covered;
+        synchronized (this) {
+            covered = slots.values().stream().collect(toMap(slot -> slot, slot -> slot.note.mark()));
+        }
         flush();
         if (unsynced.getAndSet(false)) {
-            file.sync();
+            try {
+                file.sync();
+            } catch (IOException e) {
+                unsynced.set(true);
+                throw e;
+            }
         }
+        covered.forEach((slot, mark) -> slot.synced = mark);
     }
 
     @Override

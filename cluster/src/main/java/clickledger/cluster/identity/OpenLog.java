@@ -4,6 +4,7 @@ import clickledger.cluster.log.LogLayout;
 import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.PhysicalLog;
 import clickledger.cluster.machine.Machine;
+import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.HashMap;
@@ -76,7 +77,7 @@ final class OpenLog implements PhysicalLog.MarkStore {
 
     @Override
     public void heard(MemberId member, Mark mark) {
-        vouching.advance(new MarkFile.Key(member.node(), stored.shard(), member.incarnation()), mark);
+        vouching.advance(stored.shard(), member, mark);
     }
 
     @Override
@@ -97,6 +98,10 @@ final class OpenLog implements PhysicalLog.MarkStore {
 
     void onMissed(LongConsumer listener) {
         onMissed = listener;
+    }
+
+    ShardId shard() {
+        return stored.shard();
     }
 
     boolean isClosed() {

@@ -3,13 +3,17 @@ package clickledger.cluster.identity;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.log.LogEpochs;
 import clickledger.cluster.log.Mark;
+import clickledger.cluster.log.MemberMark;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
+import clickledger.core.io.Since;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.raft.MemberId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,11 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trades marks with the other nodes. A node that was out of reach at the start may be the only one to know that this disk is
  * old, and must not make a majority with it. So no log talks to a node before that one has said which mark it holds. All of
  * it runs on the loop.
+ *
+ * <p>An answer also passes on the marks of the shard's voters. So a run becomes known to voters that can't reach its machine.
  */
 final class Vouching {
     private static final long TIMEOUT_MS = 1000;
@@ -32,11 +40,10 @@ final class Vouching {
     private final NodeLoop loop;
     private final Transport transport;
     private final Directory directory;
-    private final MarkFile peers;
+    private final PeerMarks peers;
     private final Runnable onHeard;
     private final List<OpenLog> logs = new ArrayList<>();
     private final Map<Integer, Long> nextAskMs = new HashMap<>();
-    private final Map<MarkFile.Key, Continuation> continuations = new HashMap<>();
     private final Set<Integer> aboutToAsk = new HashSet<>();
 
     @Format("disks.attest")
@@ -50,15 +57,15 @@ final class Vouching {
     /** The run that writes now is among the runs only once it has synced a record. */
     record Progress(ShardId shard, long log, LogEpochs runs, long currentRun) {}
 
-    /** A run that was shown to go on from the mark that is held. */
-    private record Continuation(Mark held, long run) {}
-
-    /** @param marks one for each log that was attested, in their order */
+    /**
+     * @param marks one for each log that was attested, in their order
+     * @param voters the latest that the node has of the voters of those logs' shards
+     */
     @Format("disks.held")
-    record Held(List<Mark> marks) {}
+    record Held(List<Mark> marks, @Since(4) @Nullable List<MemberMark> voters) {}
 
     /** @param onHeard runs when {@code peers} has changed */
-    Vouching(NodeLoop loop, Transport transport, Directory directory, MarkFile peers, Runnable onHeard) {
+    Vouching(NodeLoop loop, Transport transport, Directory directory, PeerMarks peers, Runnable onHeard) {
         this.loop = loop;
         this.transport = transport;
         this.directory = directory;
@@ -79,25 +86,28 @@ final class Vouching {
         logs.remove(log);
     }
 
-    /** Tells each node of the logs in whose shards it votes, and of those that it has yet to vouch for. */
+    /** Tells each node of the logs in whose shards it votes, of those that it has yet to vouch for, and of those that have yet to vote. */
     void attest() {
         for (int node : others()) {
             attest(
                     node,
                     logs.stream()
-                            .filter(log -> log.hasFellow(node) || log.awaitsAnswerOf(node))
+                            .filter(log -> log.hasFellow(node) || log.awaitsAnswerOf(node) || !log.isVoter())
                             .toList());
         }
     }
 
-    /** Takes a mark that came without the runs, if what is known shows that its disk covers the mark that is held. */
-    void advance(MarkFile.Key key, Mark offered) {
-        Mark known = peers.get(key);
-        if (offered.count() > known.count()
-                && (offered.run() == known.run()
-                        || new Continuation(known, offered.run()).equals(continuations.get(key)))) {
-            peers.put(new MarkFile.Note(key, offered, false));
-        }
+    /** See {@link PeerMarks#advance}. */
+    void advance(ShardId shard, MemberId member, Mark offered) {
+        peers.advance(shard, member, offered);
+    }
+
+    /** Whether those marks show every run that this node would pass on to that one. */
+    boolean isAllPassedOn(ShardId shard, int node, List<MemberMark> itsMarks) {
+        return marksOfVoters(Set.of(shard), node).stream()
+                .allMatch(wanted -> itsMarks.stream()
+                        .anyMatch(held -> held.member().equals(wanted.member())
+                                && !wanted.mark().isOfLaterRunThan(held.mark())));
     }
 
     void askSoon(int node) {
@@ -126,28 +136,35 @@ final class Vouching {
                     for (int i = 0; i < told.size(); i++) {
                         told.get(i).heard(node, held.marks().get(i));
                     }
+                    if (held.voters() != null) {
+                        held.voters().forEach(peers::takePassedOn);
+                    }
                 }));
     }
 
     private Held hear(int node, Attest attest) {
-        List<Mark> held = new ArrayList<>();
-        for (Progress progress : attest.logs()) {
-            MarkFile.Key key = new MarkFile.Key(node, progress.shard(), progress.log());
-            Mark known = peers.get(key);
-            Mark offered = progress.runs().mark();
-            if (progress.runs().covers(known)) {
-                if (offered.count() > known.count()) {
-                    peers.put(new MarkFile.Note(key, offered, false));
-                }
-                continuations.put(key, new Continuation(peers.get(key), progress.currentRun()));
-            }
-            held.add(peers.get(key));
-        }
+        List<Mark> held = attest.logs().stream()
+                .map(log -> peers.answer(log.shard(), new MemberId(node, log.log()), log.runs(), log.currentRun()))
+                .toList();
         onHeard.run();
         if (!unheardBy(node).isEmpty()) {
             askSoon(node);
         }
-        return new Held(held);
+        Set<ShardId> shards = attest.logs().stream().map(Progress::shard).collect(Collectors.toSet());
+        return new Held(held, directory.allows(FormatGate.PASSED_MARKS) ? marksOfVoters(shards, node) : null);
+    }
+
+    private List<MemberMark> marksOfVoters(Set<ShardId> shards, int forNode) {
+        return logs.stream()
+                .filter(open -> shards.contains(open.shard()))
+                .flatMap(open -> open.log.voters().all().stream()
+                        .filter(voter -> voter.node() != forNode)
+                        .map(voter -> new MemberMark(
+                                open.shard(),
+                                voter,
+                                voter.equals(open.log.self()) ? open.log.mark() : peers.latest(open.shard(), voter))))
+                .filter(known -> !known.mark().equals(Mark.NONE))
+                .toList();
     }
 
     private List<OpenLog> unheardBy(int node) {

@@ -25,6 +25,11 @@ public record Mark(long run, long count) {
         return new Mark(OLD_RUN, (Math.min(ballot, MAX_BALLOT) << INDEX_BITS) + index + 1);
     }
 
+    /** For two marks of one log. */
+    public boolean isOfLaterRunThan(Mark other) {
+        return run != other.run && count > other.count;
+    }
+
     /** For two marks of one run. A later ballot doesn't make up for missing entries. */
     boolean isWithin(Mark end) {
         return count <= end.count && (run != OLD_RUN || (count & INDEX_MASK) <= (end.count & INDEX_MASK));

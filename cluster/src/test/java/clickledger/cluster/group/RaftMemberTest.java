@@ -11,6 +11,7 @@ import clickledger.raft.Voters;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,9 +106,9 @@ class RaftMemberTest {
         group.getLast().notVouchedForBy.add(leader.self());
         loop.runFor(1000);
         MemberId gone = new MemberId(3, 99);
-        Membership membership = new Membership(leader.raft, loop, leader, _ -> true);
+        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> true);
         for (int i = 0; i < 2; i++) {
-            assertThat(loop.await(membership.judge(new Membership.Apply(gone, null)))
+            assertThat(loop.await(membership.judge(new Membership.Apply(gone, null, null)))
                             .standing())
                     .isEqualTo(Membership.Standing.PENDING);
         }
@@ -121,6 +122,28 @@ class RaftMemberTest {
 
         assertThat(leader.raft.log().voters()).isEqualTo(Voters.of(VOTERS));
         loop.runUntil(() -> leader.appliedIndex() == leader.raft.log().lastIndex());
+    }
+
+    @Test
+    void aNewcomerThatHasCaughtUpVotesOnlyOnceItKnowsTheVoters() throws IOException {
+        group.getLast().notVouchedForBy.addAll(List.of(1, 2));
+        MemberId newcomer = new MemberId(3, 99);
+        group.set(2, new TestMember(newcomer, VOTERS, loop, group));
+        loop.runFor(1000);
+        AtomicBoolean knows = new AtomicBoolean();
+        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> knows.get());
+        Membership.Apply apply = new Membership.Apply(newcomer, null, List.of());
+        for (int i = 0; i < 5; i++) {
+            loop.await(membership.judge(apply));
+            loop.runFor(500);
+        }
+        assertThat(group.getLast().appliedIndex()).isEqualTo(leader.appliedIndex());
+        assertThat(leader.raft.log().voters()).isEqualTo(Voters.of(VOTERS));
+
+        knows.set(true);
+        loop.await(membership.judge(apply));
+
+        assertThat(leader.raft.log().voters().contains(newcomer)).isTrue();
     }
 
     @Test

@@ -12,6 +12,8 @@ public enum FormatGate {
     RECYCLED_LOGS(3),
     /** An operator's word names the run of the node that it is for. */
     WORD_FOR_ONE_RUN(4),
+    /** Nodes pass on the marks of a shard's voters, and a newcomer shows that it holds them. */
+    PASSED_MARKS(4),
 
     // A replica's life
     /** The requests about rows that are set aside. */

@@ -1,0 +1,118 @@
+package clickledger.cluster.identity;
+
+import static clickledger.cluster.identity.Rig.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import clickledger.cluster.identity.Rig.Node;
+import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.raft.MemberId;
+import org.junit.jupiter.api.Test;
+
+/** How the others come to know a node's new run, and so to refuse the disks that it had before. */
+class PeerMarksTest {
+    private final Rig rig = Rig.founded();
+    private final Node a = rig.a;
+    private final Node b = rig.b;
+    private final Node c = rig.c;
+    private final MemberId voter = b.self();
+    private final SimulatedDisk oldData = b.data.copy();
+    private final SimulatedDisk oldConfig = b.config.copy();
+
+    @Test
+    void aNodeSaysThatItKnowsARunOnlyOnceNoCrashCanTakeThatBack() {
+        a.kill();
+        c.config.setPassingErrorRate(1);
+        b.start().open().append();
+        rig.runFor(2500);
+        assertThat(b.log.isVouchedForBy(c.id)).isTrue();
+        assertThat(b.log.isRunKnownTo(c.id)).isFalse();
+
+        c.config.setPassingErrorRate(0);
+        assertThat(rig.runUntil(() -> b.log.isRunKnownTo(c.id))).isLessThan(150);
+        c.cutPower();
+        c.start();
+
+        assertThatCRefusesTheOldDisks();
+    }
+
+    @Test
+    void aVoterThatHoldsAnEarlierMarkHearsOfARunThatItCannotReach() {
+        runApartFromC();
+        rig.runFor(2500);
+        a.kill();
+        c.cutPower();
+        c.start();
+
+        assertThatCRefusesTheOldDisks();
+    }
+
+    @Test
+    void aMarkThatWasPassedOnCostsTheIntactDiskNothing() {
+        runApartFromC();
+        rig.runFor(2500);
+        b.start().open().append();
+
+        rig.heal();
+        rig.runUntil(() -> b.log.isRunKnownTo(c.id));
+
+        assertThat(b.failure).isNull();
+        assertThat(b.self()).isEqualTo(voter);
+    }
+
+    /** The old disks have gone on for longer, beside a node that knew no better. */
+    @Test
+    void aMarkThatWasPassedOnNeverReplacesOneThatWasShown() {
+        a.kill();
+        b.start().open().append();
+        rig.runUntil(() -> b.log.isRunKnownTo(c.id));
+        b.data.putBack(oldData);
+        b.config.putBack(oldConfig);
+        runApartFromC();
+        b.append().append();
+        a.start().open();
+        rig.runFor(3500);
+        assertThat(b.failure).isNull();
+
+        rig.heal();
+        rig.runUntil(() -> b.failure != null);
+
+        assertThat(b.failure).hasMessageContaining("node 3 has seen");
+    }
+
+    @Test
+    void aNewcomerKnowsTheVotersOnceItHasSyncedTheirLatestRuns() {
+        c.data.empty();
+        c.config.empty();
+        runApartFromC();
+        c.start().open();
+        rig.runUntil(this::newcomerKnowsTheVoters);
+        assertThat(a.identity.knowsTheVoters(SHARD, c.id, null)).isFalse();
+
+        c.config.setPassingErrorRate(1);
+        b.start().open().append();
+        rig.runFor(3500);
+        assertThat(newcomerKnowsTheVoters()).isFalse();
+
+        c.config.setPassingErrorRate(0);
+        rig.runUntil(this::newcomerKnowsTheVoters);
+    }
+
+    private boolean newcomerKnowsTheVoters() {
+        return a.identity.knowsTheVoters(SHARD, c.id, c.identity.syncedMarks(SHARD));
+    }
+
+    private void runApartFromC() {
+        rig.cut(b, c);
+        rig.cut(c, b);
+        b.start().open().append();
+    }
+
+    private void assertThatCRefusesTheOldDisks() {
+        b.data.putBack(oldData);
+        b.config.putBack(oldConfig);
+        rig.heal();
+        b.start().open();
+        rig.runUntil(() -> b.failure != null || b.log.isVouchedForBy(c.id));
+        assertThat(b.failure).hasMessageContaining("node 3 has seen");
+    }
+}
