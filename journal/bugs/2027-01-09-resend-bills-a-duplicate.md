@@ -25,7 +25,7 @@ And all resent rows get about the same stamp, so a void with no time reaches cli
 
 One more case came from reading the code. A duplicate is left out, so a later duplicate that only it linked to the click looked new: a click at 0, and retries with fresh times at 23 and 46.
 
-**The fix.** A resend refuses where it can't be sure. It names the first five such rows in the list and all in the log, keeps the folder, and exits with 1.
+**The fix,** which [one rule for each id](2027-01-09-resend-misplaces-voids.md) has since replaced. A resend refuses where it can't be sure. It names the first five such rows in the list and all in the log, keeps the folder, and exits with 1.
 
 - `SameClick` calls a row known only if that holds for every first stamp that the shard's attempt can have had. Otherwise an attempt of its id within three horizons of event time puts it in doubt.
   It looks back two horizons, since a chain of duplicates that goes further has a link there. The node then holds back that id's later attempts and voids.

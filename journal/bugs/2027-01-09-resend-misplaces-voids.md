@@ -29,8 +29,9 @@ The first needs no reused id and no changed time. In the fifth, a first resend w
 5. `VoidedClick` takes the last attempt in reach, and doesn't notice that another click was in reach too. It then gives the void that attempt's time.
 6. `MissingRows` puts the doubtful void off to the end. The rejected one takes the key meanwhile, and the first is then called known.
 
-**A possible fix,** not tried. Look back two horizons for a void too, and list it if that finds a click. Doubt any stored backfill that is younger than the row. Hold back the rest of a key whose void is put off.
-Cases 3 and 4 need a look at the id's waiting voids before a click is stored.
+**The attempt.** The leader [replays each id twice](../decisions/resend-by-replay.md), and stores its rows only where both replays agree. The node reads the lost history twice, to send each id whole.
+With it the script held: cases 1 and 6 were billed rightly, 3 and 5 were billed rightly with their void listed, and 2 and 4 were listed. In one comparison of 3,000 ids over three resends, 244 were listed, and none differed unlisted.
+It is not sound yet: in seed 96 of `DrainedReplicaTest.norAVoid` the resend had not ended when the test stopped waiting. The cause is not traced.
 
 **The test** is `known-issues/operator/resend_misplaces_voids.py`. All six cases showed in both runs. With `--control` the same history is lost, each case lacks its trigger, and all six are billed as they were counted.
 In Java, `ResentRowsTest.aVoidKeepsTheClickThatItReachedThroughARetry` shows the first case, and is expected to fail.

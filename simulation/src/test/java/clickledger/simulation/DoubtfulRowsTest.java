@@ -44,7 +44,7 @@ class DoubtfulRowsTest {
 
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().attempts())
                 .isOne();
-        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the attempt " + id + " of "));
+        assertThat(operator.list()).isEmpty();
     }
 
     @Test
@@ -60,7 +60,9 @@ class DoubtfulRowsTest {
 
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
                 .isZero();
-        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the void v of " + id));
+        assertThat(operator.list())
+                .anyMatch(item -> item.problem().contains("the attempt " + id + " of ")
+                        && item.problem().contains("the void v of " + id));
     }
 
     @Test

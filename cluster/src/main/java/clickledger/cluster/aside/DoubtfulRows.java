@@ -1,12 +1,12 @@
 package clickledger.cluster.aside;
 
+import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,21 +16,17 @@ final class DoubtfulRows {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtfulRows.class);
     private static final int MAX_NAMED = 5;
 
-    private final Set<String> idsOfAttempts = new HashSet<>();
     private final List<String> named = new ArrayList<>();
     private long count;
 
-    void add(Attempt attempt) {
-        idsOfAttempts.add(attempt.clickId());
-        add("the attempt " + attempt.clickId() + " of " + Instant.ofEpochMilli(attempt.eventTimeMs()), attempt);
-    }
-
-    void add(Verdict verdict) {
-        add("the void " + verdict.verdictId() + " of " + verdict.clickId(), verdict);
-    }
-
-    boolean hasAttemptOf(String clickId) {
-        return idsOfAttempts.contains(clickId);
+    void add(StampedRow row) {
+        LOG.warn(
+                "a resend leaves out a row whose click is unclear: {}, first stored at {}",
+                row.attempt() == null ? row.verdict() : row.attempt(),
+                Instant.ofEpochMilli(row.stampMs()));
+        if (count++ < MAX_NAMED) {
+            named.add(nameOf(row));
+        }
     }
 
     long count() {
@@ -45,10 +41,13 @@ final class DoubtfulRows {
                         + String.join(", ", named);
     }
 
-    private void add(String name, Object row) {
-        LOG.warn("a resend leaves out a row whose click is unclear: {}", row);
-        if (count++ < MAX_NAMED) {
-            named.add(name);
+    private static String nameOf(StampedRow row) {
+        Attempt attempt = row.attempt();
+        if (attempt != null) {
+            return "the attempt " + attempt.clickId() + " of " + Instant.ofEpochMilli(attempt.eventTimeMs());
         }
+        Verdict verdict = Objects.requireNonNull(row.verdict());
+        return (verdict.action() == Verdict.Action.VOID ? "the void " : "the retraction ") + verdict.verdictId()
+                + " of " + verdict.clickId();
     }
 }

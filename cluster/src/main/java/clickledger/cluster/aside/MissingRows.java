@@ -5,26 +5,29 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.RescuedAttempts;
 import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.clicks.ResendStories;
+import clickledger.core.clicks.ResendStories.Row;
 import clickledger.core.clicks.Stored;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.credits.CreditRequests.Outcomes;
-import clickledger.core.fraud.Rule;
-import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.OrphanScanner.Presence;
 import clickledger.core.replica.OrphanScanner.Span;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What its shard lacks of a dropped history, which for a click shard is the end. It runs on the node's loop. */
@@ -52,9 +55,6 @@ final class MissingRows {
 
     private final List<Span> undoing = new ArrayList<>();
     private final DoubtfulRows doubtful = new DoubtfulRows();
-
-    /** Voids that the shard could not place. Their clicks may be further on in the history. */
-    private final Deque<RescuedVerdicts> tryLast = new ArrayDeque<>();
 
     private boolean isAtLastSpan = true;
     private boolean hasFoundAll;
@@ -117,14 +117,43 @@ final class MissingRows {
         return doubtful;
     }
 
-    /** In their order, since the first attempt of an id is its click. */
+    /** An id's attempts and verdicts go in one request, since the shard judges them together. Other requests go in their order. */
     CompletableFuture<?> resend() {
+        LostStories stories = new LostStories(rows());
+        Deque<Supplier<CompletableFuture<?>>> sendings = new ArrayDeque<>();
         return Steps.drain(
-                        new ArrayDeque<>(spans),
-                        span -> read(() -> history.requests(span.source().read(), span.committed()))
-                                .thenCompose(requests ->
-                                        Steps.drain(new ArrayDeque<>(requests.orElse(List.of())), this::send)))
-                .thenCompose(_ -> Steps.drain(tryLast, voids -> send(voids, true)));
+                        new ArrayDeque<>(spans.reversed()),
+                        span -> read(() -> stories.continued(rowsOf(requestsOf(span))))
+                                .thenAccept(continued -> continued.ifPresent(
+                                        places -> sendings.addFirst(() -> send(span, places, stories)))))
+                .thenCompose(_ -> Steps.drain(sendings, Supplier::get))
+                .thenCompose(_ -> {
+                    resent = resent.plus(new Resent(0, stories.enclosedRetries(), 0, 0));
+                    return loop.blocking(stories::rest).thenCompose(this::send);
+                });
+    }
+
+    private List<Request<?>> requestsOf(Missing span) throws IOException {
+        return history.requests(span.source().read(), span.committed());
+    }
+
+    private static List<Row> rowsOf(List<Request<?>> requests) {
+        return requests.stream()
+                .flatMap(request -> ResendStories.rowsOf(request).stream())
+                .toList();
+    }
+
+    private CompletableFuture<?> send(Missing span, BitSet continued, LostStories stories) {
+        record Read(List<Request<?>> requests, LostStories.Lot complete) {}
+        return read(() -> {
+                    List<Request<?>> requests = requestsOf(span);
+                    return new Read(requests, stories.add(rowsOf(requests), continued));
+                })
+                .thenCompose(read -> read.isEmpty()
+                        ? Steps.done()
+                        : send(read.get().complete())
+                                .thenCompose(_ ->
+                                        Steps.drain(new ArrayDeque<>(read.get().requests()), this::sendOther)));
     }
 
     private CompletableFuture<?> stepBack() {
@@ -178,12 +207,9 @@ final class MissingRows {
         });
     }
 
-    private CompletableFuture<?> send(Request<?> request) {
-        if (request instanceof RescuedAttempts attempts) {
-            return send(attempts);
-        }
-        if (request instanceof RescuedVerdicts verdicts) {
-            return send(verdicts, false);
+    private CompletableFuture<?> sendOther(Request<?> request) {
+        if (request instanceof RescuedAttempts || request instanceof RescuedVerdicts) {
+            return Steps.done();
         }
         return leader.ask(request).thenAccept(answer -> {
             if (request instanceof CreditRequests.Store credits && answer instanceof Outcomes outcomes) {
@@ -196,64 +222,20 @@ final class MissingRows {
         });
     }
 
-    private CompletableFuture<?> send(RescuedAttempts all) {
-        List<Attempt> attempts = all.toAttempts();
-        List<Attempt> rows = new ArrayList<>();
-        LongStream.Builder stampsMs = LongStream.builder();
-        for (int row = 0; row < attempts.size(); row++) {
-            if (doubtful.hasAttemptOf(attempts.get(row).clickId())) {
-                // It may repeat that attempt, which the shard knows nothing of.
-                resent = resent.plus(LEFT_OUT);
-                doubtful.add(attempts.get(row));
-            } else {
-                rows.add(attempts.get(row));
-                stampsMs.add(all.stampsMs()[row]);
-            }
-        }
-        if (rows.isEmpty()) {
-            return Steps.done();
-        }
-        return leader.ask(RescuedAttempts.of(rows, stampsMs.build().toArray(), all.committed()))
-                .thenAccept(stored -> {
+    private CompletableFuture<Done> send(LostStories.Lot lot) {
+        resent =
+                resent.plus(new Resent(0, 0, 0, lot.rulesVoids() + lot.tooLong().size()));
+        lot.tooLong().forEach(row -> doubtful.add(row.lost()));
+        return Steps.drain(
+                new ArrayDeque<>(lot.batches()),
+                rows -> leader.ask(new ResendStories(rows)).thenAccept(stored -> {
                     for (int row = 0; row < rows.size(); row++) {
                         resent = resent.plus(outcome(stored, row));
                         if (stored.status(row) == ItemStatus.AMBIGUOUS) {
-                            doubtful.add(rows.get(row));
+                            doubtful.add(rows.get(row).lost());
                         }
                     }
-                });
-    }
-
-    private CompletableFuture<?> send(RescuedVerdicts all, boolean isLastTry) {
-        List<RescuedVerdicts.Row> rows = new ArrayList<>();
-        for (RescuedVerdicts.Row row : all.rows()) {
-            if (row.isVoid() && Rule.idOf(row.verdict().author()) != null) {
-                // The rule may be lost or retracted, and then nothing would withdraw its void.
-                resent = resent.plus(LEFT_OUT);
-            } else if (row.isVoid() && doubtful.hasAttemptOf(row.verdict().clickId())) {
-                // It may be meant for that attempt, and would take the id's other click.
-                resent = resent.plus(LEFT_OUT);
-                doubtful.add(row.verdict());
-            } else {
-                rows.add(row);
-            }
-        }
-        return leader.ask(new RescuedVerdicts(rows, all.committed())).thenAccept(stored -> {
-            List<RescuedVerdicts.Row> unplaced = new ArrayList<>();
-            for (int row = 0; row < rows.size(); row++) {
-                if (stored.status(row) != ItemStatus.AMBIGUOUS) {
-                    resent = resent.plus(outcome(stored, row));
-                } else if (isLastTry) {
-                    resent = resent.plus(LEFT_OUT);
-                    doubtful.add(rows.get(row).verdict());
-                } else {
-                    unplaced.add(rows.get(row));
-                }
-            }
-            if (!unplaced.isEmpty()) {
-                tryLast.add(new RescuedVerdicts(unplaced, all.committed()));
-            }
-        });
+                }));
     }
 
     private static Resent outcome(CreditRequests.NotAccepted credit) {

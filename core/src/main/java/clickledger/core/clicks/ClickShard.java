@@ -249,8 +249,9 @@ public final class ClickShard implements Replica {
             case StoreAttempts store -> writes.store(store);
 
             case StoreVerdicts store -> writes.store(store);
-            case RescuedAttempts store -> resent.store(store);
-            case RescuedVerdicts store -> resent.store(store);
+            case ResendStories resend -> resent.store(resend.rows());
+            // A node of an older release sends an id's rows piecemeal.
+            case RescuedAttempts _, RescuedVerdicts _ -> resent.store(ResendStories.rowsOf(request));
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case Search.SelectAttempts listing ->

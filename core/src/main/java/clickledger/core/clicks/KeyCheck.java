@@ -32,6 +32,7 @@ record KeyCheck(ReplicaContext context, Ownership ownership) {
                     ChangeReads.ReadChanges _,
                     LookUpVerdicts _,
                     LookUpClicks _,
+                    ResendStories _,
                     RescuedAttempts _,
                     RescuedVerdicts _ ->
                 whileTrue(

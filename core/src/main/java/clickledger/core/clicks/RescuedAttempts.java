@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Stores valid attempts that a replica had to drop. One that is left out is answered as a duplicate, or as ambiguous.
+ * Valid attempts that a replica had to drop. As a request, it is judged like {@link ResendStories}.
  *
  * @param rows as {@link VarintRows}, or {@code asColumns} if any is backfilled
  * @param stampsMs the stamp that each had

@@ -6,16 +6,12 @@ import clickledger.core.replica.Request;
 import java.util.List;
 
 /**
- * Stores verdicts that a replica had to drop, in order. One that is left out is answered as a duplicate, or as ambiguous.
+ * Verdicts that a replica had to drop, in order. As a request, it is judged like {@link ResendStories}.
  *
  * @param committed whether they are known to have been committed. If not, they may have been
  */
 @Format(value = "click.rescued-verdicts", since = 2)
 public record RescuedVerdicts(List<Row> rows, boolean committed) implements Request<Stored> {
     /** A verdict, and the stamp that it had. */
-    public record Row(Verdict verdict, long stampMs) {
-        public boolean isVoid() {
-            return verdict.action() == Verdict.Action.VOID;
-        }
-    }
+    public record Row(Verdict verdict, long stampMs) {}
 }

@@ -62,6 +62,8 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                 store.verdicts().stream().map(Verdict::clickId).toList();
             case RescuedVerdicts store ->
                 store.rows().stream().map(row -> row.verdict().clickId()).toList();
+            case ResendStories store ->
+                store.rows().stream().map(row -> row.lost().clickId()).toList();
             default -> List.of();
         };
     }
@@ -87,6 +89,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                                 .toList(),
                         store.onlyIfNew());
             case RescuedVerdicts store -> new RescuedVerdicts(at(places, store.rows()), store.committed());
+            case ResendStories store -> new ResendStories(at(places, store.rows()));
             default -> throw new IllegalArgumentException(write + " is no write");
         };
     }

@@ -4,15 +4,14 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -155,18 +154,29 @@ class ResentRowsTest {
         assertThat(winner.call(new ReadClickStatus()).counters().attempts()).isOne();
     }
 
-    /** The second is a duplicate in the first two cases, and a click in the third. */
     @ParameterizedTest
-    @CsvSource({"0, 3, 3, DUPLICATE", "-23, 3, 3, AMBIGUOUS", "0, 26, 3, AMBIGUOUS"})
-    void aSecondAttemptWithAnotherTimeIsKnownOrRefused(int firstTime, int stamp, int time, ItemStatus expected) {
+    @ValueSource(ints = {0, -23})
+    void aRetryWithAnotherTimeIsKnown(int firstTime) {
         loser.store(click(at(firstTime)));
-        loser.advanceTo(at(stamp));
-        loser.store(click(at(time)));
+        loser.advanceTo(at(3));
+        loser.store(click(at(3)));
         winner.advanceTo(at(26));
 
-        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, expected);
-        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, expected);
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.DUPLICATE);
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.DUPLICATE);
         assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void twoClicksThatWouldBecomeOneAreListed() {
+        loser.store(click(at(0)));
+        loser.advanceTo(at(26));
+        loser.store(click(at(3)));
+        winner.advanceTo(at(26));
+
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS, ItemStatus.AMBIGUOUS);
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS, ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isZero();
     }
 
     @Test
@@ -189,7 +199,7 @@ class ResentRowsTest {
         }
         winner.advanceTo(at(46));
 
-        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.AMBIGUOUS);
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.DUPLICATE);
         assertThat(winner.netClicks()).isOne();
     }
 
@@ -268,10 +278,9 @@ class ResentRowsTest {
     }
 
     private List<ItemStatus> rescue() {
-        return loser.orphansFrom(sharedEntries).stream()
-                .map(request -> (Stored) winner.call(request))
-                .flatMap(stored -> IntStream.range(0, stored.statuses().length).mapToObj(stored::status))
-                .toList();
+        return LoneShard.statuses(winner.call(new ResendStories(loser.orphansFrom(sharedEntries).stream()
+                .flatMap(request -> ResendStories.rowsOf(request).stream())
+                .toList())));
     }
 
     private static Attempt click(long eventTimeMs) {

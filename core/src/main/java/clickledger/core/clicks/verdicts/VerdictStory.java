@@ -51,8 +51,12 @@ public record VerdictStory(List<ToldVerdict> verdicts, List<Charge> voidClicks) 
 
     /** Whether the verdict at this position is not told, although there was room for it. */
     public boolean lacks(long position) {
-        return verdicts.size() < VerdictHistory.MAX_TOLD / 2
-                && verdicts.stream().noneMatch(told -> told.stored().position() == position);
+        return hasRoom() && verdicts.stream().noneMatch(told -> told.stored().position() == position);
+    }
+
+    /** Whether any further verdict would be told, a repeat too. */
+    public boolean hasRoom() {
+        return verdicts.size() < VerdictHistory.MAX_TOLD / 2;
     }
 
     /**
