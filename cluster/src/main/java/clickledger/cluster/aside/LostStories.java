@@ -35,6 +35,11 @@ final class LostStories {
 
     private final int bits;
     private final Map<String, List<Row>> open = new LinkedHashMap<>();
+
+    /** A span may be one write of one row, and each batch costs the shard a search and two commits. So a batch waits until it is full. */
+    private List<Row> batch = new ArrayList<>();
+
+    private long batchBytes;
     private long enclosedRetries;
 
     LostStories(long rows) {
@@ -58,7 +63,7 @@ final class LostStories {
         return continued;
     }
 
-    /** The stories that this span completes. It takes the spans from the first to the last. */
+    /** The batches that this span fills. It takes the spans from the first to the last. */
     Lot add(List<Row> span, BitSet continued) {
         List<List<Row>> complete = new ArrayList<>();
         for (int place = 0; place < span.size(); place++) {
@@ -80,7 +85,11 @@ final class LostStories {
     }
 
     Lot rest() {
-        return lotOf(open.values());
+        Lot lot = lotOf(open.values());
+        if (!batch.isEmpty()) {
+            lot.batches().add(batch);
+        }
+        return lot;
     }
 
     /** How many rows are in no story, since they change nothing. */
@@ -88,11 +97,10 @@ final class LostStories {
         return enclosedRetries;
     }
 
-    private static Lot lotOf(Collection<List<Row>> stories) {
+    private Lot lotOf(Collection<List<Row>> stories) {
         List<List<Row>> batches = new ArrayList<>();
         List<Row> tooLong = new ArrayList<>();
         long rulesVoids = 0;
-        long batchBytes = 0;
         for (List<Row> all : stories) {
             List<Row> story = all.stream().filter(row -> !isRulesVoid(row)).toList();
             rulesVoids += all.size() - story.size();
@@ -101,13 +109,12 @@ final class LostStories {
                 continue;
             }
             long bytes = story.stream().mapToLong(LostStories::verdictBytes).sum();
-            if (batches.isEmpty()
-                    || batches.getLast().size() + story.size() > MAX_BATCH_ROWS
-                    || batchBytes + bytes > MAX_BATCH_BYTES) {
-                batches.add(new ArrayList<>());
+            if (!batch.isEmpty() && (batch.size() + story.size() > MAX_BATCH_ROWS || batchBytes + bytes > MAX_BATCH_BYTES)) {
+                batches.add(batch);
+                batch = new ArrayList<>();
                 batchBytes = 0;
             }
-            batches.getLast().addAll(story);
+            batch.addAll(story);
             batchBytes += bytes;
         }
         return new Lot(batches, tooLong, rulesVoids);

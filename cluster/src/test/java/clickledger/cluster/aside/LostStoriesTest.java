@@ -35,7 +35,16 @@ class LostStoriesTest {
                         .collect(Collectors.toSet())
                         .equals(Set.copyOf(byId(rows).values())))
                 .isTrue();
-        assertThat(lots.getLast().batches().stream().mapToInt(List::size).sum()).isLessThan(rows.size() / 20);
+        assertThat(lots.getLast().batches().stream().mapToInt(List::size).sum()).isLessThan(rows.size() / 20 + 4000);
+    }
+
+    @Test
+    void smallWritesShareTheirBatches() {
+        List<Row> rows =
+                IntStream.range(0, 5000).mapToObj(row -> attempt("c" + row, row)).toList();
+
+        assertThat(gather(rows, 1).stream().flatMap(lot -> lot.batches().stream()).map(List::size))
+                .containsExactly(4000, 1000);
     }
 
     @Test
@@ -62,10 +71,14 @@ class LostStoriesTest {
         assertThat(lots).flatMap(LostStories.Lot::tooLong).isEqualTo(rows);
     }
 
-    /** In spans of 10,000 rows. The last lot is the rest. */
     private static List<LostStories.Lot> gather(List<Row> rows) {
+        return gather(rows, 10_000);
+    }
+
+    /** The last lot is the rest. */
+    private static List<LostStories.Lot> gather(List<Row> rows, int rowsOfASpan) {
         List<List<Row>> spans =
-                rows.stream().gather(Gatherers.windowFixed(10_000)).toList();
+                rows.stream().gather(Gatherers.windowFixed(rowsOfASpan)).toList();
         LostStories stories = new LostStories(rows.size());
         List<BitSet> continued = new ArrayList<>();
         spans.reversed().forEach(span -> continued.addFirst(stories.continued(span)));

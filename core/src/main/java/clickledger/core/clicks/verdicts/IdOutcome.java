@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard would make of some rows of one id, if it had no others. Its time grows with the square of the rows. */
 public final class IdOutcome {
-    private final Map<StampedRow, ItemStatus> statuses = new IdentityHashMap<>(2);
+    private final IdentityHashMap<StampedRow, ItemStatus> statuses = new IdentityHashMap<>(2);
     private final List<StoredAttempt> valid = new ArrayList<>();
     private final List<Charge> clicks = new ArrayList<>();
     private final Map<Long, Charge> clicksByAttemptTime = new HashMap<>();
