@@ -313,6 +313,14 @@ final class ForkSchedule {
         putBackMachine(() -> drain(beforeItReturns));
     }
 
+    /** The same, but a test writes the end of the losing history, and judges the resend. */
+    void drainTheWitnessOf(Runnable losing) {
+        fork(losing, () -> drain(_ -> {}));
+        scheduler.runFor(5000);
+        // The witness keeps its control replica, and is not ready, while the shard's log is shorter than the lost one.
+        awaitReady(List.of(forgetful, behind));
+    }
+
     /** The same, with a lost day in the witness's archive. What lists that day is unreadable for good, if it is set aside. */
     boolean drainTheWitnessAndLose(String list) {
         fork(

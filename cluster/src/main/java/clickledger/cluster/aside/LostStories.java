@@ -2,12 +2,14 @@ package clickledger.cluster.aside;
 
 import clickledger.core.clicks.IdResend;
 import clickledger.core.clicks.ResendStories.Row;
+import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.fraud.Rule;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ final class LostStories {
     private List<Row> batch = new ArrayList<>();
 
     private long batchBytes;
-    private long enclosedRetries;
+    private long needlessRows;
 
     LostStories(long rows) {
         bits = Math.clamp(BITS_A_ROW * rows, 1024, Integer.MAX_VALUE);
@@ -73,7 +75,7 @@ final class LostStories {
                     && IdResend.isEnclosed(
                             story.get(story.size() - 2).lost(), story.getLast().lost(), row.lost())) {
                 story.removeLast();
-                enclosedRetries++;
+                needlessRows++;
             }
             story.add(row);
             if (!continued.get(place)) {
@@ -92,16 +94,18 @@ final class LostStories {
         return lot;
     }
 
-    /** How many rows are in no story, since they change nothing. */
-    long enclosedRetries() {
-        return enclosedRetries;
+    /** How many rows are in no story, since they are copies, or retries that change nothing. */
+    long needlessRows() {
+        return needlessRows;
     }
 
     private Lot lotOf(Collection<List<Row>> stories) {
         List<List<Row>> batches = new ArrayList<>();
         List<Row> tooLong = new ArrayList<>();
         long rulesVoids = 0;
-        for (List<Row> all : stories) {
+        for (List<Row> found : stories) {
+            List<Row> all = inOrderWithoutCopies(found);
+            needlessRows += found.size() - all.size();
             List<Row> story = all.stream().filter(row -> !isRulesVoid(row)).toList();
             rulesVoids += all.size() - story.size();
             if (story.isEmpty() || story.size() > IdResend.MAX_ROWS) {
@@ -109,7 +113,8 @@ final class LostStories {
                 continue;
             }
             long bytes = story.stream().mapToLong(LostStories::verdictBytes).sum();
-            if (!batch.isEmpty() && (batch.size() + story.size() > MAX_BATCH_ROWS || batchBytes + bytes > MAX_BATCH_BYTES)) {
+            if (!batch.isEmpty()
+                    && (batch.size() + story.size() > MAX_BATCH_ROWS || batchBytes + bytes > MAX_BATCH_BYTES)) {
                 batches.add(batch);
                 batch = new ArrayList<>();
                 batchBytes = 0;
@@ -118,6 +123,18 @@ final class LostStories {
             batchBytes += bytes;
         }
         return new Lot(batches, tooLong, rulesVoids);
+    }
+
+    /** Folders may overlap, and only one of them may show that a row was committed. */
+    private static List<Row> inOrderWithoutCopies(List<Row> story) {
+        if (story.size() == 1) {
+            return story;
+        }
+        Map<StampedRow, Row> distinct = new LinkedHashMap<>();
+        story.forEach(row -> distinct.merge(row.lost(), row, (one, copy) -> one.committed() ? one : copy));
+        return distinct.values().stream()
+                .sorted(Comparator.comparingLong(row -> row.lost().stampMs()))
+                .toList();
     }
 
     private static boolean isRulesVoid(Row row) {

@@ -11,7 +11,10 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,8 @@ final class ShardQuarantine {
 
     private static final String MAY_HIDE_ROWS =
             "a part of the log fails its checksums, and may hide rows that are not counted";
+
+    private static final String KEPT_WITH_OTHERS = "sent again, and kept while the shard's other folders are";
 
     /** A history, and what this run of the node has found out about it. */
     private static final class Case {
@@ -151,13 +156,14 @@ final class ShardQuarantine {
     }
 
     CompletableFuture<?> check() {
-        return forEachCase(this::check);
+        return withCases(all -> forEach(all, this::check));
     }
 
     void resend() {
         if (!isResending()) {
             resent = Resent.NONE;
-            resending = forEachCase(this::resend);
+            resending = withCases(
+                    all -> shard.equals(ShardId.CONTROL) ? forEach(all, each -> resend(List.of(each))) : resend(all));
         }
     }
 
@@ -221,36 +227,70 @@ final class ShardQuarantine {
         return setAside(each);
     }
 
-    /** A history goes only once all of it has taken effect. One that could not be sent is set aside, so that it shows. */
-    private CompletableFuture<Done> resend(Case each) {
-        return compare(each)
-                .thenCompose(missing -> decide(each, missing).thenCompose(_ -> send(each, missing)))
-                .exceptionallyCompose(failure -> {
-                    each.problem = Refusal.of(failure).getMessage();
-                    return each.drop.isSetAside() || leader.isClosed() ? Steps.done() : setAside(each);
-                });
-    }
-
-    private CompletableFuture<Done> send(Case each, MissingRows missing) {
-        return missing.resend()
-                .whenComplete((_, _) -> resent = resent.plus(missing.resent()))
+    /** It sends nothing if the shard can't be asked about one of the folders, since each may explain the others' rows. */
+    private CompletableFuture<Done> resend(List<Case> group) {
+        Map<Case, MissingRows> found = new LinkedHashMap<>();
+        return Steps.drain(
+                        new ArrayDeque<>(group),
+                        each -> compare(each)
+                                .thenCompose(missing -> decide(each, missing).thenRun(() -> found.put(each, missing)))
+                                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
+                                        ? CompletableFuture.failedFuture(failure)
+                                        : notSent(each, Refusal.of(failure).getMessage())
+                                                .thenRun(() -> {})))
                 .thenCompose(_ -> {
-                    String unread = missing.unread();
-                    if (unread != null) {
-                        throw new Refusal(Refusal.Code.UNAVAILABLE, unread);
-                    }
-                    each.problem = leftOver(missing);
-                    return each.problem == null && cases.containsValue(each) ? delete(each) : Steps.done();
-                });
+                    Resending sending = new Resending(loop, leader, found.values());
+                    return sending.run()
+                            .whenComplete((_, _) -> resent = resent.plus(sending.resent()))
+                            .thenCompose(_ -> forEach(group, each -> noteWhatIsLeft(each, found.get(each), sending)));
+                })
+                .thenCompose(_ -> deleteOrKeep(group, found))
+                .exceptionallyCompose(failure ->
+                        forEach(group, each -> notSent(each, Refusal.of(failure).getMessage())));
     }
 
-    private @Nullable String leftOver(MissingRows missing) {
-        Resent sent = missing.resent();
+    /** A history that could not be sent is set aside, so that it shows. */
+    private CompletableFuture<Done> notSent(Case each, @Nullable String why) {
+        each.problem = why;
+        return each.drop.isSetAside() || leader.isClosed() ? Steps.done() : setAside(each);
+    }
+
+    private CompletableFuture<Done> noteWhatIsLeft(Case each, @Nullable MissingRows missing, Resending sending) {
+        if (missing == null) {
+            return Steps.done();
+        }
+        if (missing.unread() != null) {
+            return notSent(each, missing.unread());
+        }
+        each.problem = leftOver(missing, sending);
+        return Steps.done();
+    }
+
+    /**
+     * Folders go only once all of them have taken effect, since a repeat would misread one's rows without those before them. For the same
+     * reason the latest rows go first.
+     */
+    private CompletableFuture<Done> deleteOrKeep(List<Case> group, Map<Case, MissingRows> found) {
+        List<Case> sent = found.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(MissingRows::firstPosition).reversed()))
+                .map(Map.Entry::getKey)
+                .filter(each -> each.problem == null)
+                .toList();
+        if (group.stream().noneMatch(each -> cases.containsValue(each) && each.isListed() && each.problem != null)) {
+            return forEach(sent, this::delete);
+        }
+        sent.forEach(each -> each.problem = KEPT_WITH_OTHERS);
+        return Steps.done();
+    }
+
+    private @Nullable String leftOver(MissingRows missing, Resending sending) {
+        Resent sent = sending.resent();
         List<String> rest = new ArrayList<>();
         if (sent.tooOld() > 0) {
             rest.add(sent.tooOld() + " attempts were too old to bill");
         }
-        long rejected = sent.leftOut() - missing.doubtful().count();
+        long rejected = sent.leftOut() - sending.doubtful().count();
         if (rejected > 0) {
             rest.add(rejected
                     + (shard.equals(ShardId.CONTROL)
@@ -261,7 +301,7 @@ final class ShardQuarantine {
             rest.add("a part of the log fails its checksums");
         }
         String notSent = rest.isEmpty() ? null : "sent again, but " + String.join(", and ", rest);
-        return joined(joined(notSent, missing.doubtful().problem()), missing.byHand());
+        return joined(joined(notSent, sending.doubtful().problem()), missing.byHand());
     }
 
     private static @Nullable String joined(@Nullable String one, @Nullable String other) {
@@ -307,11 +347,18 @@ final class ShardQuarantine {
                 });
     }
 
-    /** Oldest first. It doesn't fail, and one history's failure holds up no other. */
-    private CompletableFuture<?> forEachCase(Function<Case, CompletableFuture<Done>> step) {
-        return inTurn(() -> list().thenCompose(_ -> Steps.drain(
-                        new ArrayDeque<>(cases.values()),
-                        each -> step.apply(each).exceptionally(failure -> failed(each, failure)))))
+    /** It passes over those that are gone. It doesn't fail, and one history's failure holds up no other. */
+    private CompletableFuture<Done> forEach(List<Case> some, Function<Case, CompletableFuture<Done>> step) {
+        return Steps.drain(
+                new ArrayDeque<>(some),
+                each -> cases.containsValue(each)
+                        ? step.apply(each).exceptionally(failure -> failed(each, failure))
+                        : Steps.done());
+    }
+
+    /** Oldest first. It doesn't fail. */
+    private CompletableFuture<?> withCases(Function<List<Case>, CompletableFuture<Done>> work) {
+        return inTurn(() -> list().thenCompose(_ -> work.apply(List.copyOf(cases.values()))))
                 .exceptionally(failure -> {
                     LOG.warn(
                             "cannot list what {} has dropped: {}",

@@ -40,11 +40,24 @@ class LostStoriesTest {
 
     @Test
     void smallWritesShareTheirBatches() {
-        List<Row> rows =
-                IntStream.range(0, 5000).mapToObj(row -> attempt("c" + row, row)).toList();
+        List<Row> rows = IntStream.range(0, 5000)
+                .mapToObj(row -> attempt("c" + row, row))
+                .toList();
 
-        assertThat(gather(rows, 1).stream().flatMap(lot -> lot.batches().stream()).map(List::size))
+        assertThat(gather(rows, 1).stream()
+                        .flatMap(lot -> lot.batches().stream())
+                        .map(List::size))
                 .containsExactly(4000, 1000);
+    }
+
+    @Test
+    void overlappingFoldersGiveEachRowOnceAndInOrder() {
+        Row first = attempt("c", 0);
+        Row second = attempt("c", HOUR_MS);
+
+        assertThat(gather(List.of(new Row(second.lost(), false), first, second)))
+                .flatMap(LostStories.Lot::batches)
+                .containsExactly(List.of(first, second));
     }
 
     @Test

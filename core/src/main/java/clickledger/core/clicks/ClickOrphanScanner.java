@@ -95,6 +95,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         private final Consumer<RawSegment.Visitor> source;
         private final boolean isCommitted;
         private long rows;
+        private long first = Long.MAX_VALUE;
         private long end;
         private long lastMark;
         private List<String> lastVerdictId = List.of();
@@ -117,6 +118,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
 
         private void note(long position, long mark, List<String> verdictId) {
             rows++;
+            first = Math.min(first, position);
             if (position >= end) {
                 end = position + 1;
                 lastMark = mark;
@@ -127,6 +129,11 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         @Override
         public long rows() {
             return rows;
+        }
+
+        @Override
+        public long firstPosition() {
+            return first;
         }
 
         @Override
@@ -163,6 +170,11 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         @Override
         public long rows() {
             return segment.endPosition() - segment.firstPosition();
+        }
+
+        @Override
+        public long firstPosition() {
+            return segment.firstPosition();
         }
 
         @Override

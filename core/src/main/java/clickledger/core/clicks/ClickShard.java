@@ -250,8 +250,7 @@ public final class ClickShard implements Replica {
 
             case StoreVerdicts store -> writes.store(store);
             case ResendStories resend -> resent.store(resend.rows());
-            // A node of an older release sends an id's rows piecemeal.
-            case RescuedAttempts _, RescuedVerdicts _ -> resent.store(ResendStories.rowsOf(request));
+            case RescuedAttempts _, RescuedVerdicts _ -> resent.storeOfOlderRelease(ResendStories.rowsOf(request));
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));
             case Search.SelectAttempts listing ->

@@ -72,6 +72,8 @@ public final class IdResend implements IdHistory.Seeker {
                 && after != null
                 && Objects.equals(before.backfill(), retry.backfill())
                 && Objects.equals(retry.backfill(), after.backfill())
+                && first.stampMs() <= second.stampMs()
+                && second.stampMs() <= third.stampMs()
                 && third.stampMs() - first.stampMs() <= MARGIN_MS
                 && before.eventTimeMs() <= retry.eventTimeMs()
                 && retry.eventTimeMs() <= after.eventTimeMs()

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Valid attempts that a replica had to drop. As a request, it is judged like {@link ResendStories}.
+ * Valid attempts that a replica had to drop. Only an older release sends it, in place of {@link ResendStories}.
  *
  * @param rows as {@link VarintRows}, or {@code asColumns} if any is backfilled
  * @param stampsMs the stamp that each had

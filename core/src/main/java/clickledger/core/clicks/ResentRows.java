@@ -12,6 +12,7 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Query;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -56,6 +57,15 @@ final class ResentRows {
                                     .toList());
                 }))
                 .thenCompose(plans -> carryOut(plans, rows.size()));
+    }
+
+    /** A node of 0.4.0 or before sends an id's rows piecemeal, and so they can be judged only if they are its log's last write. */
+    CompletableFuture<Stored> storeOfOlderRelease(List<ResendStories.Row> rows) {
+        return rows.stream().noneMatch(ResendStories.Row::committed)
+                ? store(rows)
+                : CompletableFuture.failedFuture(new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        "this node needs a newer release to send these rows; upgrade it, and resend"));
     }
 
     private List<IdResend> byId(List<ResendStories.Row> rows) {

@@ -36,6 +36,11 @@ public interface OrphanScanner {
     interface Span {
         long rows();
 
+        /** That of its first row, by which spans of several folders are put in order; or 0 if rows have none. */
+        default long firstPosition() {
+            return 0;
+        }
+
         /** Whether it shows by itself that it was committed, and took effect. */
         boolean isCommitted();
 

@@ -6,6 +6,7 @@ import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.Stored;
@@ -154,6 +155,12 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return spans.stream()
                 .flatMap(span -> span.requests(files, !span.equals(spans.getLast())).stream())
                 .toList();
+    }
+
+    ResendStories resendFrom(int firstEntry) {
+        return new ResendStories(orphansFrom(firstEntry).stream()
+                .flatMap(request -> ResendStories.rowsOf(request).stream())
+                .toList());
     }
 
     private void start() {

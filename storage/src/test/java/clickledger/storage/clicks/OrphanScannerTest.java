@@ -47,7 +47,7 @@ class OrphanScannerTest {
         Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
 
-        shard.orphansFrom(0).forEach(successor::call);
+        successor.call(shard.resendFrom(0));
 
         assertThat(successor.netClicks()).as("billable clicks after the undo").isOne();
     }
@@ -63,7 +63,7 @@ class OrphanScannerTest {
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
         successor.store(voidOf("c", "bot"));
 
-        shard.orphansFrom(0).forEach(successor::call);
+        successor.call(shard.resendFrom(0));
 
         assertThat(successor.netClicks()).isZero();
     }

@@ -2,15 +2,15 @@ package clickledger.storage.clicks;
 
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.testkit.KnownIssue;
+import clickledger.core.replica.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,6 +204,18 @@ class ResentRowsTest {
     }
 
     @Test
+    void anOlderReleaseMaySendOnlyItsLastWrite() {
+        loser.store(click(at(0)));
+        loser.store(new Attempt("last", 1, 1, at(0), 5, null));
+        List<Request<?>> piecemeal = loser.orphansFrom(0);
+
+        assertThatThrownBy(() -> winner.call(piecemeal.getFirst())).hasMessageContaining("upgrade it, and resend");
+        assertThat(winner.netClicks()).isZero();
+        winner.call(piecemeal.getLast());
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
     void aVoidThatHadExpiredTakesNoLaterClick() {
         loser.store(verdict(Verdict.Action.VOID));
         loser.advanceTo(at(25));
@@ -227,7 +239,6 @@ class ResentRowsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks after the void was resent")
     void aVoidKeepsTheClickThatItReachedThroughARetry() {
         loser.ledgers.forEach(ledger -> ledger.away = true);
         loser.store(click(at(0)));
@@ -278,9 +289,7 @@ class ResentRowsTest {
     }
 
     private List<ItemStatus> rescue() {
-        return LoneShard.statuses(winner.call(new ResendStories(loser.orphansFrom(sharedEntries).stream()
-                .flatMap(request -> ResendStories.rowsOf(request).stream())
-                .toList())));
+        return LoneShard.statuses(winner.call(loser.resendFrom(sharedEntries)));
     }
 
     private static Attempt click(long eventTimeMs) {

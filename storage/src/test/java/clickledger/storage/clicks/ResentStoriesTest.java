@@ -120,9 +120,7 @@ class ResentStoriesTest {
         winner.rebuild();
         int sharedEntries = loser.log.size();
         play(loser, cutHour, lossHour, lossHour);
-        List<ResendStories.Row> rows = loser.orphansFrom(sharedEntries).stream()
-                .flatMap(request -> ResendStories.rowsOf(request).stream())
-                .toList();
+        List<ResendStories.Row> rows = loser.resendFrom(sharedEntries).rows();
         play(loser, lossHour, HOURS, lossHour);
         play(winner, lossHour, HOURS, lossHour);
         Set<String> everListed = new HashSet<>();

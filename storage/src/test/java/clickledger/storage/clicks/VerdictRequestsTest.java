@@ -13,8 +13,9 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import clickledger.core.clicks.RescuedVerdicts;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.io.Header;
@@ -74,7 +75,8 @@ class VerdictRequestsTest {
         LoneShard shard = withTwoClicksOfOneId();
         String id = "rule-1-" + LATER_MS;
 
-        shard.call(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(retractionOf(id, REUSED), LATER_MS)), true));
+        shard.call(new ResendStories(
+                List.of(new ResendStories.Row(StampedRow.of(retractionOf(id, REUSED), LATER_MS), true))));
         shard.store(voidOf(id, REUSED, LATER_MS));
 
         assertThat(shard.netClicks()).isEqualTo(2);
@@ -86,7 +88,8 @@ class VerdictRequestsTest {
         String id = "rule-1-" + LATER_MS;
 
         var leap = shard.send(new AdvanceClock(LATER_MS + 7_200_000));
-        shard.call(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(retractionOf(id, REUSED), LATER_MS)), true));
+        shard.call(new ResendStories(
+                List.of(new ResendStories.Row(StampedRow.of(retractionOf(id, REUSED), LATER_MS), true))));
         shard.await(leap);
         shard.store(voidOf(id, REUSED, LATER_MS));
 
