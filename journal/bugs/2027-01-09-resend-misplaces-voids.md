@@ -1,4 +1,4 @@
-# A resend still bills some ids wrongly, and lists none of them (open)
+# A resend still billed some ids wrongly, and listed none of them
 
 **Found by** the independent check of the operator's tools in 0.4.1, made by a model, after [the last fix](2027-01-09-resend-bills-a-duplicate.md) of the resend.
 It compared 3,000 ids' counts before a loss with those after `set-aside resend`, twice. Some of each id's rows were older than the lost history. 33 and 78 ids differed, and were not listed.
@@ -29,9 +29,24 @@ The first needs no reused id and no changed time. In the fifth, a first resend w
 5. `VoidedClick` takes the last attempt in reach, and doesn't notice that another click was in reach too. It then gives the void that attempt's time.
 6. `MissingRows` puts the doubtful void off to the end. The rejected one takes the key meanwhile, and the first is then called known.
 
-**The attempt.** The leader [replays each id twice](../decisions/resend-by-replay.md), and stores its rows only where both replays agree. The node reads the lost history twice, to send each id whole.
-With it the script held: cases 1 and 6 were billed rightly, 3 and 5 were billed rightly with their void listed, and 2 and 4 were listed. In one comparison of 3,000 ids over three resends, 244 were listed, and none differed unlisted.
-It is not sound yet: in seed 96 of `DrainedReplicaTest.norAVoid` the resend had not ended when the test stopped waiting. The cause is not traced.
+**The fix.** The leader [replays each id twice](../decisions/resend-by-replay.md), and stores its rows only where both replays agree. The node reads the lost history twice, to send each id whole.
+The finder's script then held, and is deleted: cases 1 and 6 were billed rightly, 3 and 5 were billed rightly with their void listed, and 2 and 4 were listed. With `--control` all six were billed rightly, and nothing was listed.
 
-**The test** is `known-issues/operator/resend_misplaces_voids.py`. All six cases showed in both runs. With `--control` the same history is lost, each case lacks its trigger, and all six are billed as they were counted.
-In Java, `ResentRowsTest.aVoidKeepsTheClickThatItReachedThroughARetry` shows the first case, and is expected to fail.
+**What the first version got wrong.**
+
+- It sent each lost write in a request of its own, which costs a search and up to two commits. In seed 96 of `DrainedReplicaTest.norAVoid`, a node with twelve overlapping folders had made 288 such requests when the test's 90 s ran out.
+  Nothing was stuck. A batch now waits for 4,000 rows, and the same schedule passed with 14 requests.
+- It judged each folder alone. But a drained replica leaves its archive in one folder, and its trimmed log in another. A retry in the log, with an `event_time` over 24 h after its click's, was billed as a second click.
+  This came from reading, and a simulation showed it. A node now sends a click shard's folders as one history, and deletes none while one stays, or a repeat would meet the same case.
+- It judged the requests of older releases too, which bring an id's rows piecemeal. The leader now refuses those, but for a log's last write.
+
+**The tests.**
+
+| test | without the fix |
+|---|---|
+| `ResentRowsTest.aVoidKeepsTheClickThatItReachedThroughARetry`, the first case | Failed on the old code, and with the comparison of the replays taken out |
+| `ResentStoriesTest`: random stories of 300 ids are cut and sent three times, and must count as on a shard that lost nothing, or be listed | 11 of its 12 runs failed with that comparison taken out |
+| `SplitHistoryTest` | With folders sent one by one, three of its four seeds billed the retry. The fourth ended early, on a wait of the test's own that has since been corrected |
+| `LostStoriesTest`, and `ResentRowsTest.anOlderReleaseMaySendOnlyItsLastWrite` | Not run without it |
+
+That wait was for the drained node to be ready. Its control replica had not left. By the code, it stays until the shard's log is as long as the lost one, and a manual clock that stands still adds no entries.
