@@ -23,6 +23,7 @@ The node must bring an id's rows together:
 
 - The request is new, and has no `FormatGate`. A gate would leave a cluster that can't finish its upgrade with no resend, or with the old rules. It is stored nowhere, and the entries that follow from it are the usual ones.
 - While the node that has the rows and the shard's leader run different releases, a resend is refused, and the rows stay set aside.
+  Both ways round were run on three real nodes beside 0.4.0. The list said that a newer release is needed, and the command exited with 1. Once all nodes were upgraded, before `upgrade finish`, a resend brought the count back to 250 of 250.
 - A click shard's folders on a node stay together, so one that an operator has yet to discard keeps later ones listed.
 - Of an id whose replays differ, nothing is stored. Before, one of two clicks was billed and the other listed.
 - The replay's time grows with the square of an id's rows, so an id with over 1,000 is listed. Retries within ten minutes of their neighbours don't count, if their times rise with them.

@@ -18,6 +18,7 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
 import clickledger.core.clicks.RescuedAttempts;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.ArchiveNames;
@@ -421,7 +422,8 @@ class HandOverTest {
         script.schedule.writers().sent.addAll(dropped);
 
         long[] stampsMs = dropped.stream().mapToLong(Attempt::eventTimeMs).toArray();
-        Stored stored = script.askThroughANode(PARENT, RescuedAttempts.of(dropped, stampsMs, true))
+        Stored stored = script.askThroughANode(
+                        PARENT, new ResendStories(ResendStories.rowsOf(RescuedAttempts.of(dropped, stampsMs, true))))
                 .resultNow();
 
         assertThat(IntStream.range(0, dropped.size()).mapToObj(stored::status))
