@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.BackfillNotice;
-import clickledger.core.clicks.RescuedAttempts;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.explain.Search;
@@ -125,7 +126,7 @@ class RuleLifeTest {
         moveTo(END_MS + 2 * DAY_MS);
         shard.rules = expect -> CompletableFuture.completedFuture(control.ask(expect));
 
-        shard.call(RescuedAttempts.of(List.of(BACKFILLED), new long[] {END_MS}, true));
+        shard.call(new ResendStories(List.of(new ResendStories.Row(StampedRow.of(BACKFILLED, END_MS), true))));
         moveTo(END_MS + 3 * DAY_MS);
 
         assertThat(outcome(1).voidedClicks()).isOne();
