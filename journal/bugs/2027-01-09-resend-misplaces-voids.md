@@ -39,6 +39,10 @@ The finder's script then held, and is deleted: cases 1 and 6 were billed rightly
 - It judged each folder alone. But a drained replica leaves its archive in one folder, and its trimmed log in another. A retry in the log, with an `event_time` over 24 h after its click's, was billed as a second click.
   This came from reading, and a simulation showed it. A node now sends a click shard's folders as one history, and deletes none while one stays, or a repeat would meet the same case.
 - It judged the requests of older releases too, which bring an id's rows piecemeal. The leader now refuses those, but for a log's last write.
+- It compared only the rows that exist at the resend. The independent check of this fix lost a retry, resent, and then repeated that retry, which was billed as a second click. A later void missed its click in the same way.
+  A retry that holds its id's horizon open, or whose time is near no stored attempt's, is now stored if it stays a duplicate, and listed otherwise. Two tests had been changed to call such a retry known, and list it again.
+  A stored retry holds the horizon open from its new stamp, so for longer than it would have.
+- It compared clicks by their times alone. In that check, 101 of 4,000 ids stayed billed to the advertiser of a later attempt, unlisted. The advertiser, ad and cost must now agree too.
 
 **The tests.**
 
@@ -47,6 +51,6 @@ The finder's script then held, and is deleted: cases 1 and 6 were billed rightly
 | `ResentRowsTest.aVoidKeepsTheClickThatItReachedThroughARetry`, the first case | Failed on the old code, and with the comparison of the replays taken out |
 | `ResentStoriesTest`: random stories of 300 ids are cut and sent three times, and must count as on a shard that lost nothing, or be listed | 11 of its 12 runs failed with that comparison taken out |
 | `SplitHistoryTest` | With folders sent one by one, three of its four seeds billed the retry. The fourth ended early, on a wait of the test's own that has since been corrected |
-| `LostStoriesTest`, and `ResentRowsTest.anOlderReleaseMaySendOnlyItsLastWrite` | Not run without it |
+| `LostStoriesTest`, and `ResentRowsTest`'s cases of an older release, of a retry that later rows need, and of another advertiser | Not run without it |
 
 That wait was for the drained node to be ready. Its control replica had not left. By the code, it stays until the shard's log is as long as the lost one, and a manual clock that stands still adds no entries.

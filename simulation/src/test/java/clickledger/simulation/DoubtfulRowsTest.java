@@ -44,7 +44,7 @@ class DoubtfulRowsTest {
 
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().attempts())
                 .isOne();
-        assertThat(operator.list()).isEmpty();
+        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the attempt " + id + " of "));
     }
 
     @Test

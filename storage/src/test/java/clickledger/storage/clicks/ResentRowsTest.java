@@ -155,15 +155,15 @@ class ResentRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, -23})
-    void aRetryWithAnotherTimeIsKnown(int firstTime) {
+    @CsvSource({"0, DUPLICATE", "-23, AMBIGUOUS"})
+    void aRetryWithAnotherTimeIsKnownOrListed(int firstTime, ItemStatus expected) {
         loser.store(click(at(firstTime)));
         loser.advanceTo(at(3));
         loser.store(click(at(3)));
         winner.advanceTo(at(26));
 
-        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.DUPLICATE);
-        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.DUPLICATE);
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, expected);
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, expected);
         assertThat(winner.netClicks()).isOne();
     }
 
@@ -199,8 +199,50 @@ class ResentRowsTest {
         }
         winner.advanceTo(at(46));
 
-        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.DUPLICATE);
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS, ItemStatus.AMBIGUOUS);
         assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aLostRetryStillKeepsItsRepeatFromBeingBilled() {
+        loseARetryAt(20, click(at(20)));
+        winner.advanceTo(at(22));
+
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE);
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE);
+
+        assertThat(winner.call(new ReadClickStatus()).counters().attempts()).isEqualTo(2);
+        winner.advanceTo(at(27));
+        assertThat(winner.store(click(at(20)))).containsExactly(ItemStatus.DUPLICATE);
+    }
+
+    @Test
+    void andStillLeadsALaterVoidToItsClick() {
+        loseARetryAt(12, click(at(0)));
+        winner.advanceTo(at(20));
+
+        rescue();
+
+        winner.advanceTo(at(26));
+        assertThat(winner.store(verdict(Verdict.Action.VOID))).containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    @Test
+    void orIsListedIfItWouldBeAClickNow() {
+        loseARetryAt(20, click(at(20)));
+        winner.advanceTo(at(26));
+
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    void aClickWhoseIdHasSinceBeenBilledToAnotherAdvertiserIsListed() {
+        loser.store(click(at(0)));
+        winner.advanceTo(at(1));
+        winner.store(new Attempt("c", 2, 1, at(1), 5, null));
+
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
     }
 
     @Test
@@ -259,6 +301,14 @@ class ResentRowsTest {
 
     private static long at(int hours) {
         return START_MS + hours * HOUR_MS;
+    }
+
+    private void loseARetryAt(int hour, Attempt retry) {
+        loser.ledgers.forEach(ledger -> ledger.away = true);
+        loser.store(click(at(0)));
+        fork();
+        loser.advanceTo(at(hour));
+        assertThat(loser.store(retry)).containsExactly(ItemStatus.DUPLICATE);
     }
 
     private void confirmAVoidWithNoTimeInTheLoser() {
