@@ -11,6 +11,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Request;
+import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -234,6 +235,18 @@ class ResentRowsTest {
 
         assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
         assertThat(winner.netClicks()).isOne();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the repeat of a listed retry")
+    void itsRepeatIsNotBilledThenEither() {
+        loseARetryAt(20, click(at(20)));
+        winner.advanceTo(at(26));
+        rescue();
+
+        assertThat(winner.store(click(at(20))))
+                .as("the repeat of a listed retry")
+                .containsExactly(ItemStatus.DUPLICATE);
     }
 
     @Test
