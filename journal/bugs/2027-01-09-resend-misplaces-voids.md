@@ -31,6 +31,7 @@ The first needs no reused id and no changed time. In the fifth, a first resend w
 
 **The fix.** The leader [replays each id twice](../decisions/resend-by-replay.md), and stores its rows only where both replays agree. The node reads the lost history twice, to send each id whole.
 The finder's script then held, and is deleted: cases 1 and 6 were billed rightly, 3 and 5 were billed rightly with their void listed, and 2 and 4 were listed. With `--control` all six were billed rightly, and nothing was listed.
+In a comparison of 3,000 ids over three resends, across a growth to more shards, 294 were listed, and none differed unlisted. These runs came before the last two changes below.
 
 **What the first version got wrong.**
 
@@ -41,7 +42,7 @@ The finder's script then held, and is deleted: cases 1 and 6 were billed rightly
 - It judged the requests of older releases too, which bring an id's rows piecemeal. The leader now refuses those, but for a log's last write.
 - It compared only the rows that exist at the resend. The independent check of this fix lost a retry, resent, and then repeated that retry, which was billed as a second click. A later void missed its click in the same way.
   A retry that holds its id's horizon open, or whose time is near no stored attempt's, is now stored if it stays a duplicate, and listed otherwise. Two tests had been changed to call such a retry known, and list it again.
-  A stored retry holds the horizon open from its new stamp, so for longer than it would have.
+  A stored retry holds the horizon open from its new stamp, so for longer than it would have. The check's script then had its four retries listed, but [their repeats were still billed](2027-01-10-repeat-of-a-listed-retry.md).
 - It compared clicks by their times alone. In that check, 101 of 4,000 ids stayed billed to the advertiser of a later attempt, unlisted. The advertiser, ad and cost must now agree too.
 
 **The tests.**

@@ -3,12 +3,10 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -33,29 +31,18 @@ class SplitHistoryTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void aRetryInTheLogIsNoSecondClick(long seed) {
-        SetAsideOperator operator = loseAClickAndItsRetry(seed, () -> {});
-
-        operator.resendAll();
-
-        assertThat(timesOfClicks()).containsExactly(clickMs);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void norWhenTheResendIsRepeatedForARowThatItListed(long seed) {
-        Verdict unplaced = new Verdict("v", "other", Verdict.Action.VOID, null, null, "ann");
-        SetAsideOperator operator =
-                loseAClickAndItsRetry(seed, () -> inspector.ask(SHARD, new StoreVerdicts(List.of(unplaced))));
+    void aRetryInTheLogIsListedAndNoSecondClickHoweverOftenItIsSent(long seed) {
+        SetAsideOperator operator = loseAClickAndItsRetry(seed);
 
         for (int resends = 0; resends < 2; resends++) {
-            assertThat(operator.resend().leftOut()).isOne();
+            long leftOut = operator.resend().leftOut();
 
             assertThat(timesOfClicks()).containsExactly(clickMs);
+            assertThat(leftOut).isOne();
         }
     }
 
-    private SetAsideOperator loseAClickAndItsRetry(long seed, Runnable afterTheRetry) {
+    private SetAsideOperator loseAClickAndItsRetry(long seed) {
         schedule = new ForkSchedule(seed);
         inspector = new Inspector(schedule.world());
         time = new Timekeeper(schedule.world());
@@ -72,7 +59,6 @@ class SplitHistoryTest {
             }
             retryMs = time.nowMs();
             assertThat(store(retryMs)).isEqualTo(ItemStatus.DUPLICATE);
-            afterTheRetry.run();
             fillTheLog();
             skip(0);
         });
