@@ -41,8 +41,8 @@ In a comparison of 3,000 ids over three resends, across a growth to more shards,
   This came from reading, and a simulation showed it. A node now sends a click shard's folders as one history, and deletes none while one stays, or a repeat would meet the same case.
 - It judged the requests of older releases too, which bring an id's rows piecemeal. The leader now refuses those, but for a log's last write.
 - It compared only the rows that exist at the resend. The independent check of this fix lost a retry, resent, and then repeated that retry, which was billed as a second click. A later void missed its click in the same way.
-  A retry that holds its id's horizon open, or whose time is near no stored attempt's, is now stored if it stays a duplicate, and listed otherwise. Two tests had been changed to call such a retry known, and list it again.
-  A stored retry holds the horizon open from its new stamp, so for longer than it would have. The check's script then had its four retries listed, but [their repeats were still billed](2027-01-10-repeat-of-a-listed-retry.md).
+  A retry with a later time that holds its id's horizon open, or one whose time is near no stored attempt's, is now listed. Two tests had been changed to call such a retry known, and list it again.
+  An attempt to store such retries is undone. With it the check's script had its four retries listed, but [their repeats were still billed](2027-01-10-repeat-of-a-listed-retry.md).
 - It compared clicks by their times alone. In that check, 101 of 4,000 ids stayed billed to the advertiser of a later attempt, unlisted. The advertiser, ad and cost must now agree too.
 
 **The tests.**

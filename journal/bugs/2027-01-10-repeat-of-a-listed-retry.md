@@ -7,7 +7,9 @@ A void that would have found its click through such a retry stays pending.
 
 **The cause.** The retry had held its id's horizon open until 44. Stored at 26 it would be a click itself, and a stamp can't go back.
 
-**The attempt.** The resend had called the retry known. It now stores one that is still a duplicate, which mends the case of an earlier resend, and lists the others. That tells the operator, but doesn't stop the second bill.
+**The attempt.** The resend had called the retry known. Storing each retry that was still a duplicate, and listing the rest, was tried and undone. The check showed that it held the horizon open too long, so that 100 of 100 new clicks
+with reused ids were duplicates, and that it listed 2,000 of 2,000 unchanged retries. The resend now lists only retries with another time. That tells the operator, but doesn't stop the second bill.
+An unchanged retry is still called known, though a later void with no time may have needed it.
 A whole fix needs a new kind of row, which is a duplicate whatever its stamp. That was not tried.
 
-**The test** is `ResentRowsTest.itsRepeatIsNotBilledThenEither`, which is expected to fail.
+**The tests** are `ResentRowsTest.itsRepeatIsNotBilledThenEither` and `aLostRetryStillLeadsALaterVoidToItsClick`, which are expected to fail.

@@ -25,7 +25,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -159,50 +158,36 @@ public final class IdResend implements IdHistory.Seeker {
                 return onlyInvalid(plan, whole);
             }
             Set<String> leftWaiting = planVerdicts(plan, whole, isStrict ? timesMs : null, nowMs);
-            Predicate<Plan> isSound = tried -> Stream.of(nowMs, nowMs + MARGIN_MS)
-                    .allMatch(stampMs -> agree(whole, after(tried, stampMs), leftWaiting));
-            if (isSound.test(plan)) {
-                return withLinks(plan, isSound, nowMs);
+            if (Stream.of(nowMs, nowMs + MARGIN_MS)
+                    .allMatch(stampMs -> agree(whole, after(plan, stampMs), leftWaiting))) {
+                listLinks(plan, nowMs);
+                return plan;
             }
         }
         return none;
     }
 
-    /** Adds the attempts through which a row that has yet to come may reach its click. It lists them if they would count otherwise now. */
-    private Plan withLinks(Plan plan, Predicate<Plan> isSound, long nowMs) {
-        List<StampedRow> stored = Stream.concat(kept.values().stream(), plan.stores().values().stream())
-                .filter(row -> row.attempt() != null)
+    /** Lists the retries whose repeats could be billed, or by whose time a void would find no click. */
+    private void listLinks(Plan plan, long nowMs) {
+        List<Long> storedMs = Stream.concat(kept.values().stream(), plan.stores().values().stream())
+                .map(StampedRow::attempt)
+                .filter(Objects::nonNull)
+                .map(Attempt::eventTimeMs)
                 .toList();
-        NavigableMap<Integer, StampedRow> links = new TreeMap<>();
         lost.forEach((place, row) -> {
-            if (isLink(row, stored, nowMs)) {
-                links.put(place, row.at(nowMs));
+            Attempt attempt = row.attempt();
+            if (attempt == null) {
+                return;
+            }
+            long timeMs = attempt.eventTimeMs();
+            boolean outlastsTheStored = nowMs - row.stampMs() <= HORIZON_MS
+                    && storedMs.stream().allMatch(otherMs -> otherMs < timeMs)
+                    && plan.stores().values().stream().allMatch(planned -> planned.attempt() == null)
+                    && keptAttempts.stream().allMatch(stored -> stored.stampMs() < row.stampMs());
+            if (outlastsTheStored || storedMs.stream().noneMatch(otherMs -> ClickRules.areNear(otherMs, timeMs))) {
+                plan.listed().add(place);
             }
         });
-        if (links.isEmpty()) {
-            return plan;
-        }
-        Plan linked = new Plan(new TreeMap<>(plan.stores()), plan.listed());
-        linked.stores().putAll(links);
-        if (links.values().stream().noneMatch(row -> isInvalid(row.at(nowMs + MARGIN_MS))) && isSound.test(linked)) {
-            return linked;
-        }
-        plan.listed().addAll(links.keySet());
-        return plan;
-    }
-
-    /** Whether it is an attempt that holds its id's horizon open for longer than the stored ones do, or whose time is near none of theirs. */
-    private static boolean isLink(StampedRow row, List<StampedRow> stored, long nowMs) {
-        Attempt attempt = row.attempt();
-        if (attempt == null) {
-            return false;
-        }
-        boolean holdsOpen = nowMs - row.stampMs() <= HORIZON_MS
-                && stored.stream().allMatch(other -> other.stampMs() < row.stampMs());
-        return holdsOpen
-                || stored.stream()
-                        .noneMatch(other -> ClickRules.areNear(
-                                Objects.requireNonNull(other.attempt()).eventTimeMs(), attempt.eventTimeMs()));
     }
 
     /** Whether an earlier resend may have stored it as a backfill. Voids could take it that its original escaped. */
@@ -219,7 +204,7 @@ public final class IdResend implements IdHistory.Seeker {
     }
 
     /**
-     * Adds each click of which the shard has no attempt. A duplicate is left to {@link #withLinks}, since it moves the end of its id's horizon.
+     * Adds each click of which the shard has no attempt. A duplicate is never stored, since it would move the end of its id's horizon.
      * Gives for each click the event time of its first attempt that the shard will have.
      */
     private Map<Charge, Long> planClicks(Plan plan, IdOutcome whole, long nowMs, boolean mayBackfill) {
