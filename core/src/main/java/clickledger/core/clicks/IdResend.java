@@ -184,7 +184,7 @@ public final class IdResend implements IdHistory.Seeker {
                     && storedMs.stream().allMatch(otherMs -> otherMs < timeMs)
                     && plan.stores().values().stream().allMatch(planned -> planned.attempt() == null)
                     && keptAttempts.stream().allMatch(stored -> stored.stampMs() < row.stampMs());
-            if (outlastsTheStored || storedMs.stream().noneMatch(otherMs -> ClickRules.areNear(otherMs, timeMs))) {
+            if (outlastsTheStored || storedMs.stream().noneMatch(otherMs -> ClickRules.areNear(timeMs, otherMs))) {
                 plan.listed().add(place);
             }
         });
