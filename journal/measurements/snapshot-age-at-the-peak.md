@@ -3,7 +3,7 @@
 Measured on 2027-01-10, with three nodes, MinIO on loopback and no fault. The age is the present time less the greatest
 `clickledger_backup_complete_through_seconds` of any node, read about every second.
 
-## Ten minutes, on starved cores
+## Ten minutes
 
 Commit 7c5774af had the default backup settings, `memory.heap=2g` and `memory.ids=700m`. The nodes, MinIO and this load shared eight cores:
 
@@ -11,7 +11,19 @@ Commit 7c5774af had the default backup settings, `memory.heap=2g` and `memory.id
 clickledger load --rate 250000 --uneven --check 300 --warm-up 20s --duration 580s
 ```
 
-The test suite ran on the same cores and disk, and the 32-core machine's load average was 78 to 148. **The cores did not hold the rate, and the run did not last ten minutes.**
+It held the rate, and **the greatest age was 106 s**, under the target of 120. That is one run of a young cluster, with a bucket on the same disk.
+Light other work shared the machine. The run was ended at 594 s, with 145 million attempts confirmed, since it had filled its 24 GB of disk. So the totals were not checked.
+
+| snapshot of, s | 95 | 185 | 275 | 366 | 457 | 546 |
+|---|---|---|---|---|---|---|
+| Seen at, s | 105 | 194 | 283 | 374 | 466 | 557 |
+| The last one's age by then, s | 106 | 98 | 98 | 99 | 100 | 100 |
+
+Each backup added about 0.9 GB to the bucket. The p99 of confirmations, for each 5 s after the warm-up, was from 8 to 108 ms.
+
+## The same on starved cores
+
+In an earlier try the test suite ran on the same cores and disk, and the 32-core machine's load average was 78 to 148. **The cores did not hold the rate, and the run did not last ten minutes.**
 It confirmed 83.8 million attempts in 400 s, or 209,000 a second, and the p99 of confirmations grew to 75 s. Then the generator gave up on an item that was still refused with 429, so the totals were not checked.
 
 | snapshot of | seen at | the last one's age by then |
