@@ -1,4 +1,4 @@
-# The resend of an unchanged retry hides a later click, or lists plain rows (open)
+# The resend of an unchanged retry hid a later click, or listed plain rows
 
 **Found by** the [independent check of the resend by replay](../measurements/check-of-the-resend-by-replay.md), made by a model. It takes lost history.
 
@@ -13,6 +13,7 @@ It showed in 2 of 2 runs on three nodes. It held with no loss, and on the code b
 
 **The cause.** `IdResend.isLink` takes any lost retry of the last horizon that is later than the stored attempts. With a new stamp it holds the id's horizon open until hour 44, not 25. If it is too old to store, it is listed.
 
-**A fix to try.** Take a retry as a link only if its event time is later than every stored attempt's. An unchanged one can't be billed again. A later void with no time could then still miss its click.
+**Fix.** The storing of retries was undone before it reached a release, so the resend stores no retry. What that leaves open is in [the repeat of a listed retry](2027-01-10-repeat-of-a-listed-retry.md).
+Another way, not tried, was to take a retry as a link only if its event time is later than every stored attempt's.
 
-**The script** is [stored_retry.py](../experiments/check-of-the-resend/stored_retry.py). No test shows it yet.
+**The script** is [stored_retry.py](../experiments/check-of-the-resend/stored_retry.py).

@@ -360,8 +360,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A follower told of no mend for a wrong verdict run](2027-01-09-wrong-verdict-run-was-discarded-untold.md)
 - [A read error that passed cost a log a confirmed write](2027-01-10-read-error-drops-a-confirmed-write.md)
 - [A former leader still pulled the time past a backlog that came every 50 s](2027-01-10-former-leader-still-pulls.md)
-- [A new machine voted with the disk that a moved node had left (open)](2027-01-10-new-machine-never-heard-of-a-move.md)
+- [A new machine voted with the disk that a moved node had left](2027-01-10-new-machine-never-heard-of-a-move.md)
 - [A sender that pauses before a repeat and after it is passed by the time (open)](2027-01-10-pauses-around-a-repeat.md)
+- [The repeat of a retry that a resend has listed is billed again (open)](2027-01-10-repeat-of-a-listed-retry.md)
+- [The resend of an unchanged retry hid a later click, or listed plain rows](2027-01-10-resend-of-an-unchanged-retry.md)
+- [The runbook for a disk in doubt misread a cut link](2027-01-10-runbook-misread-a-cut-link.md)
 
 ## Seals and audits
 
@@ -428,7 +431,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The console showed other amounts than those that count, and misleading words](2027-01-09-console-shows-other-amounts.md)
 - [The console entered a credit twice](2027-01-09-k107-console-credits-twice.md)
 - [After a credit's answer was lost, the console showed stale words](2027-01-09-console-misleads-after-a-lost-answer.md)
-- [The console let an earlier credit pass for a new one (open)](2027-01-10-console-hides-a-refused-credit.md)
+- [The console let an earlier credit pass for a new one](2027-01-10-console-hides-a-refused-credit.md)
 
 ## Tokens and certificates
 
@@ -547,7 +550,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A void missed a duplicate that was stored just before its search began](2027-01-09-search-answers-for-later-than-asked.md)
 - [The list of lost rules asks for one that was retracted](2027-01-09-list-asks-for-a-retracted-rule.md)
 - [A node that had lost its leads pulled the time past a backlog](2027-01-09-former-leader-pulls-past-a-backlog.md)
-- [A resend still bills some ids wrongly, and lists none of them (open)](2027-01-09-resend-misplaces-voids.md)
+- [A resend still billed some ids wrongly, and listed none of them](2027-01-09-resend-misplaces-voids.md)
 - [One mark that could not be read kept other rules from getting their voids back](2027-01-09-unreadable-mark-blocks-done-rules.md)
 - [The time was pulled past a backlog that waited for one shard](2027-01-10-pull-passes-a-waiting-backlog.md)
-- [Voids were refused for notes that agree with them (open)](2027-01-10-sound-voids-refused.md)
+- [Voids were refused for notes that agree with them](2027-01-10-sound-voids-refused.md)
+- [After a full stop, the first step passes a backlog that waits for one shard (open)](2027-01-10-restart-forgets-a-waiting-backlog.md)
