@@ -1,12 +1,17 @@
 package clickledger.kafka;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import clickledger.client.Batch;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
@@ -30,6 +35,10 @@ final class FieldMapping {
             List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros", "source", "currency");
     private static final List<String> VERDICT =
             List.of("verdict_id", "click_id", "action", "reason", "public_reason", "event_time", "advertiser_id");
+
+    private static final Set<String> CURRENCY_CODES = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(toUnmodifiableSet());
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -157,8 +166,23 @@ final class FieldMapping {
                 && (record.hasNonNull("currency") || record.at(costParent).hasNonNull("currency"))) {
             // Without it, the cost would be billed in the cluster's currency.
             throw passedOver("currency");
+        } else if (item.path("currency").stringValue("").isEmpty()) {
+            addCurrencyCodes(record, item);
+            addCurrencyCodes(record.at(costParent), item);
         }
         return item;
+    }
+
+    /** The cluster alone knows under which names, such as currency_code, a code is the cost's. */
+    private void addCurrencyCodes(JsonNode parent, ObjectNode click) {
+        parent.forEachEntry((name, value) -> {
+            String text = value.stringValue("");
+            if (text.length() == 3
+                    && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT))
+                    && !places.containsKey(name)) {
+                click.set(name, value);
+            }
+        });
     }
 
     /**

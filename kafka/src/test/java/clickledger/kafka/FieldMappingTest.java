@@ -162,6 +162,17 @@ class FieldMappingTest {
                 .hasMessageContaining("takes that from /unit");
     }
 
+    @Test
+    void aCurrencyUnderAnotherNameIsSentForTheClusterToJudge() {
+        assertThat(item(CLICKS, "{'cost_micros':5,'currency_code':'JPY','country':'JPN','n':7,'geo':{'ccy':'EUR'}}"))
+                .isEqualTo("{'cost_micros':5,'currency_code':'JPY'}");
+        assertThat(item(CLICKS, "{'ccy':'USD','price':{'micros':5,'ccy':'jpy'}}", "cost_micros=/price/micros"))
+                .isEqualTo("{'cost_micros':5,'ccy':'jpy'}");
+        assertThat(item(CLICKS, "{'currency':'','ccy':'JPY'}")).isEqualTo("{'currency':'','ccy':'JPY'}");
+        assertThat(item(CLICKS, "{'currency':'USD','ccy':'JPY'}")).isEqualTo("{'currency':'USD'}");
+        assertThat(item(CLICKS, "{'site':'a','source':'TOP'}", "source=site")).isEqualTo("{'source':'a'}");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"2.00", "9007199254740993"})
     void aDecimalKeepsItsDigits(String cost) {

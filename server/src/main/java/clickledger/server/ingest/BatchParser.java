@@ -156,17 +156,23 @@ final class BatchParser {
     }
 
     private @Nullable String read(JsonParser json) {
-        return batch.reader().read(json, this::shortTextOf);
+        return batch.reader().read(json, this::addUnknown);
+    }
+
+    private void addUnknown(JsonParser json) {
+        int value = openedAt + (int) json.currentTokenLocation().getByteOffset();
+        if (batch.reader().judgesUnknown(body, value)) {
+            batch.reader().addUnknown(json.currentName(), shortTextOf(json, value));
+        }
     }
 
     /** A long string must be skipped, since the parser would refuse to read it. */
-    private String shortTextOf(JsonParser json) {
+    private String shortTextOf(JsonParser json, int start) {
         if (json.currentToken() != JsonToken.VALUE_STRING) {
             return json.currentToken().isScalarValue() ? json.getString() : "";
         }
-        int quote = openedAt + (int) json.currentTokenLocation().getByteOffset();
-        for (int at = quote + 1;
-                at < Math.min(end, quote + StrayValue.MAX_JSON_BYTES);
+        for (int at = start + 1;
+                at < Math.min(end, start + StrayValue.MAX_JSON_BYTES);
                 at += body[at] == '\\' ? 2 : 1) {
             if (body[at] == '"') {
                 return json.getString();

@@ -42,8 +42,12 @@ record ClickLayout(
                 && (thirdMask == 0 || (json.wordAt(at + 2 * Long.BYTES) & thirdMask) == third);
     }
 
-    /** Of a click that the {@link ItemScanner} has read, and that was sound. Null if it has too many pieces. */
-    static @Nullable ClickLayout of(JsonBytes json, FieldNames names, int start) {
+    /**
+     * Of a click that the {@link ItemScanner} has read, and that was sound. Null if it has too many pieces.
+     *
+     * @param hasCurrency if not, a field such as {@code currency_code} stands in for it, so a click with another value there must not fit
+     */
+    static @Nullable ClickLayout of(JsonBytes json, FieldNames names, int start, boolean hasCurrency) {
         List<Span> spans = new ArrayList<>();
         int fixedFrom = start;
         int at = start;
@@ -53,7 +57,9 @@ record ClickLayout(
             int valueStart = json.skipName(name);
             int valueEnd = json.skipValue(valueStart);
             Value value = valueOf(json, field, valueStart, valueEnd);
-            if (value != Value.NONE) {
+            boolean standsIn =
+                    value == Value.IGNORED && !hasCurrency && StrayValue.namesCostsCurrency(json.plainTextAt(name + 1));
+            if (value != Value.NONE && !standsIn) {
                 int quote = value != Value.IGNORED && json.byteAt(valueStart) == '"' ? 1 : 0;
                 add(spans, fixedFrom, valueStart + quote, value, field);
                 fixedFrom = valueEnd - quote;

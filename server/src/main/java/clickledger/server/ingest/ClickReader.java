@@ -44,6 +44,10 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     private final Text clickId = new Text();
     private final Text source = new Text();
+    private boolean hasCurrency;
+
+    /** The fault of a click whose cost may be in another currency, unless it has {@code currency} too. */
+    private @Nullable String strayCurrency;
 
     /** By field. */
     private final long[] numbers = new long[COST_MICROS + 1];
@@ -64,6 +68,8 @@ final class ClickReader extends ItemReader<ClickPart> {
     @Override
     void beginItem() {
         super.beginItem();
+        hasCurrency = false;
+        strayCurrency = null;
         source.setAbsent();
     }
 
@@ -75,8 +81,33 @@ final class ClickReader extends ItemReader<ClickPart> {
             case EVENT_TIME -> numbers[field] = values.timeMs(name, json);
             case COST_MICROS -> numbers[field] = values.costMicros(name, json);
             case SOURCE -> values.utf8(name, json, MAX_SOURCE_CHARACTERS, source);
-            default -> values.requireCurrency(name, json, currency);
+            default -> hasCurrency = values.requireCurrency(name, json, currency);
         }
+    }
+
+    /** Only a currency's code matters, which is a string of three letters, perhaps with escapes. */
+    @Override
+    boolean judgesUnknown(byte[] body, int value) {
+        return !hasCurrency
+                && body[value] == '"'
+                && value + 4 < body.length
+                && (body[value + 4] == '"'
+                        || body[value + 1] == '\\'
+                        || body[value + 2] == '\\'
+                        || body[value + 3] == '\\');
+    }
+
+    @Override
+    void addUnknown(String name, String text) {
+        if (strayCurrency == null && !text.equalsIgnoreCase(currency) && StrayValue.isCostsCurrency(name, text)) {
+            strayCurrency = FieldReader.strayCurrency(name, text, currency);
+        }
+    }
+
+    @Override
+    @Nullable
+    String faultOfWhole() {
+        return hasCurrency ? null : strayCurrency;
     }
 
     @Override
@@ -98,7 +129,8 @@ final class ClickReader extends ItemReader<ClickPart> {
 
     @Override
     void learnLayout(JsonBytes json, int start) {
-        ClickLayout layout = layoutsLearned++ < MAX_LAYOUTS_LEARNED ? ClickLayout.of(json, FIELDS, start) : null;
+        ClickLayout layout =
+                layoutsLearned++ < MAX_LAYOUTS_LEARNED ? ClickLayout.of(json, FIELDS, start, hasCurrency) : null;
         if (layout != null) {
             layouts.add(json, layout);
         }

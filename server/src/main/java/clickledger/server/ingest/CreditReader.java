@@ -23,7 +23,6 @@ final class CreditReader extends ItemReader<CreditPart> {
     private static final int PUBLIC_REASON = 5;
     private static final int AD_ID = 6;
     private static final int SERVICE_PERIOD = 7;
-    private static final int CURRENCY = 8;
     private static final int MAX_WORD_CHARACTERS = 128;
     private static final int MAX_REASON_CHARACTERS = 1_024;
 
@@ -37,6 +36,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     private String publicReason = "";
     private long adId;
     private int servicePeriod;
+    private boolean hasCurrency;
     private @Nullable String stray;
 
     /** The item's unknown fields, by what their values say. */
@@ -68,18 +68,14 @@ final class CreditReader extends ItemReader<CreditPart> {
                     throw Problem.invalid(name + " must be after 1970-01-01; leave it out if there is none");
                 }
             }
-            default -> values.requireCurrency(name, json, currency);
+            default -> hasCurrency = values.requireCurrency(name, json, currency);
         }
-    }
-
-    @Override
-    boolean judgesUnknownFields() {
-        return true;
     }
 
     @Override
     void beginItem() {
         super.beginItem();
+        hasCurrency = false;
         stray = null;
         said.clear();
     }
@@ -107,9 +103,8 @@ final class CreditReader extends ItemReader<CreditPart> {
             if (field.getKey().contradicts(amountMicros)) {
                 return StrayValue.refusalOfCredit(Values.quote(name), text, amountMicros);
             }
-            if (field.getKey() == StrayValue.CURRENCY && !has(CURRENCY)) {
-                return Values.quote(name) + " is " + text + ", but this cluster bills in " + currency
-                        + " and converts nothing; if the amount is in " + currency + ", say so with currency";
+            if (field.getKey() == StrayValue.CURRENCY && !hasCurrency) {
+                return FieldReader.strayCurrency(name, text, currency);
             }
         }
         return null;

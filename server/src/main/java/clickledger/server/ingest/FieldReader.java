@@ -87,8 +87,8 @@ final class FieldReader {
         return micros.longValueExact();
     }
 
-    /** The code may be in either case. An empty one names no currency. */
-    void requireCurrency(String name, JsonValue json, String code) {
+    /** The code may be in either case. Returns false for an empty one, which names no currency. */
+    boolean requireCurrency(String name, JsonValue json, String code) {
         requireString(name, json);
         char[] text = json.characters();
         int offset = json.offset();
@@ -98,9 +98,19 @@ final class FieldReader {
             same = Character.toUpperCase(text[offset + i]) == code.charAt(i);
         }
         if (!same && length > 0) {
-            throw Problem.invalid(name + " is " + Values.quote(json.text()) + ", but this cluster bills in " + code
-                    + " and converts nothing");
+            throw Problem.invalid(otherCurrency(name, json.text(), code));
         }
+        return same;
+    }
+
+    private static String otherCurrency(String name, String text, String code) {
+        return name + " is " + Values.quote(text) + ", but this cluster bills in " + code + " and converts nothing";
+    }
+
+    /** For an item with no {@code currency}, whose unknown field names another. */
+    static String strayCurrency(String name, String text, String code) {
+        return otherCurrency(Values.quote(name), text, code) + "; if the amount is in " + code
+                + ", say so with currency";
     }
 
     void utf8(String name, JsonValue json, int maxCharacters, Text into) {

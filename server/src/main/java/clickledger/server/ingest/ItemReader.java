@@ -2,7 +2,7 @@ package clickledger.server.ingest;
 
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -48,20 +48,20 @@ abstract class ItemReader<P extends ItemGroup> {
     /** Hears of a sound item that was read by its names. */
     void learnLayout(JsonBytes json, int start) {}
 
-    /** Whether {@link #addUnknown} must hear of each field that has no number. */
-    boolean judgesUnknownFields() {
-        return false;
+    /** Whether {@link #addUnknown} must hear of a field that has no number, and whose value starts there. */
+    boolean judgesUnknown(byte[] body, int value) {
+        return true;
     }
 
     /** @param text as {@link JsonValue#text}. It is empty for an object or an array, and may be for a long string */
-    void addUnknown(String name, String text) {}
+    abstract void addUnknown(String name, String text);
 
     final FieldNames names() {
         return names;
     }
 
     /** Reads the value that starts at the parser's present token, to its end, and tells what is wrong with it. */
-    final @Nullable String read(JsonParser json, Function<JsonParser, String> textOfUnknown) {
+    final @Nullable String read(JsonParser json, Consumer<JsonParser> onUnknown) {
         JsonValue value = new ParsedValue(json);
         if (!json.isExpectedStartObjectToken()) {
             String kind = FieldReader.kindOf(value);
@@ -77,9 +77,9 @@ abstract class ItemReader<P extends ItemGroup> {
                 addNull(field);
             } else if (field >= 0) {
                 addField(field, value);
-            } else if (judgesUnknownFields() && token != JsonToken.PROPERTY_NAME && token != JsonToken.VALUE_NULL) {
+            } else if (token != JsonToken.PROPERTY_NAME && token != JsonToken.VALUE_NULL) {
                 // An unknown name and its value come in two steps.
-                addUnknown(json.currentName(), textOfUnknown.apply(json));
+                onUnknown.accept(json);
             }
             if (token.isStructStart()) {
                 json.skipChildren();

@@ -112,7 +112,7 @@ final class ItemScanner implements JsonValue {
                     ? json.skipName(name)
                     : json.skip(':', name + names.quotedLength(field));
             int stop = scanValue(field, value);
-            if (field == FieldNames.UNKNOWN && reader.judgesUnknownFields() && stop <= end) {
+            if (field == FieldNames.UNKNOWN && stop <= end && reader.judgesUnknown(body, value)) {
                 addUnknown(name + 1, value, stop);
             }
             at = json.skipBlanks(stop);
@@ -122,7 +122,7 @@ final class ItemScanner implements JsonValue {
 
     private void addUnknown(int name, int value, int stop) {
         if (json.byteAt(value) != 'n') {
-            reader.addUnknown(new String(body, name, json.skipPlainText(name) - name, ISO_8859_1), textOf(value, stop));
+            reader.addUnknown(json.plainTextAt(name), textOf(value, stop));
         }
     }
 

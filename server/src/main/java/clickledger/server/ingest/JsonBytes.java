@@ -1,5 +1,7 @@
 package clickledger.server.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import clickledger.server.http.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -90,6 +92,10 @@ final class JsonBytes {
                 return at + (Long.numberOfTrailingZeros(stops) >>> 3);
             }
         }
+    }
+
+    String plainTextAt(int from) {
+        return new String(bytes, from, skipPlainText(from) - from, ISO_8859_1);
     }
 
     int skipDigits(int from) {

@@ -106,9 +106,12 @@ public enum StrayValue {
     }
 
     private static boolean isCurrency(String name, String text) {
-        return text.length() == 3
-                && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT))
-                && ((CURRENCY_CODES.contains(text) && !text.equals("ALL")) || namesCostsCurrency(name));
+        return (CURRENCY_CODES.contains(text) && !text.equals("ALL")) || isCostsCurrency(name, text);
+    }
+
+    /** Of a click's unknown fields, only such a one counts. */
+    static boolean isCostsCurrency(String name, String text) {
+        return text.length() == 3 && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT)) && namesCostsCurrency(name);
     }
 
     /** A flag's name is its value, as in {@code debit_flag} and {@code is_fraud}. */
@@ -143,7 +146,9 @@ public enum StrayValue {
 
     /** A click's other currencies, such as {@code user_currency}, say nothing of its cost. */
     public static boolean namesCostsCurrency(String name) {
-        return COSTS_CURRENCY.matcher(word(name)).matches();
+        String word = word(name);
+        return (word.contains("cur") || word.contains("ccy"))
+                && COSTS_CURRENCY.matcher(word).matches();
     }
 
     public boolean agreesWith(long amountMicros) {

@@ -76,11 +76,6 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     }
 
     @Override
-    boolean judgesUnknownFields() {
-        return true;
-    }
-
-    @Override
     void beginItem() {
         super.beginItem();
         strays.clear();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
-import clickledger.server.http.TestClient;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An item is refused if an unknown field's value says that it means something else, whichever parser reads it. */
 class StrayValueTest {
     private static final String CREDIT = "'credit_id':'a','advertiser_id':17,'kind':'pricing','reason':'why'";
+    private static final String CLICK =
+            "'click_id':'c','advertiser_id':1,'ad_id':1,'event_time':1799150403000,'cost_micros':5";
     private static final String VERDICT = "'verdict_id':'v','click_id':'c'";
 
     @ParameterizedTest
@@ -49,13 +50,54 @@ class StrayValueTest {
                 .isNotNull();
     }
 
-    @Test
-    @KnownIssue(failsWith = "the clicks that are billed in USD")
-    void aClickWithAnotherCurrencyCodeIsRefused() {
-        String click = TestClient.click("c").replace("}", ",\"currency_code\":\"JPY\"}");
-        assertThat(Parsed.of(click, BodyFormat.NDJSON).ids())
-                .as("the clicks that are billed in USD")
-                .isEmpty();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'currency_code':'JPY'",
+                "'Currency':'JPY'",
+                "'costCurrency': 'jpy'",
+                "'ccy':'J\\u0050Y'",
+                "'ccy':'USD','cur':'JPY'",
+                "'currency':null,'ccy':'JPY'",
+                "'currency':'','ccy':'JPY'"
+            })
+    void aClickWhoseCostMayBeInAnotherCurrencyIsRefused(String fields) {
+        assertThat(faultOfClick(fields)).contains("bills in USD", "say so with currency");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'currency_code':'usd'",
+                "'currency_code':null",
+                "'currency_code':''",
+                "'currency_code':'JPY','currency':'USD'",
+                "'currency':'USD','currency_code':'JPY'",
+                "'user_currency':'JPY'",
+                "'cur':'top-3'",
+                "'geo':{'ccy':'JPY'}",
+                "'side':'debit','dry_run':true"
+            })
+    void aClicksOtherFieldsPass(String fields) {
+        assertThat(faultOfClick(fields)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'ccy':'USD'", "'ccy':null", "'ccy':7", "'ccy':'JPY','currency':'USD'"})
+    void aSoundClicksLayoutLetsNoOtherCurrencyPass(String fields) {
+        String sound = click(fields);
+        Parsed parsed = Parsed.of(sound + click("'ccy':'JPY'") + sound, BodyFormat.NDJSON);
+        assertThat(parsed.ids()).containsOnlyKeys(0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'ccy':'USD','user_currency':'%s'", "'ccy':'%s','currency':'USD'"})
+    void clicksWhoseCostsAreInTheClustersCurrencyShareALayout(String fields) {
+        KnownLayouts layouts = new KnownLayouts();
+        lastFault(new ClickReader("USD", layouts), click(fields.formatted("JPY")));
+        String next = click(fields.formatted("EUR")).strip();
+        JsonBytes json = new JsonBytes(Bytes.of(next.getBytes(UTF_8)).withSlack(), true);
+        assertThat(new ClickReader("USD", layouts).readByLayout(json, 0)).isEqualTo(next.length());
     }
 
     @ParameterizedTest
@@ -82,7 +124,7 @@ class StrayValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'ccy':'jpy'", "'devise':'JPY'", "'a':'USD','b':'JPY'"})
+    @ValueSource(strings = {"'ccy':'jpy'", "'devise':'JPY'", "'a':'USD','b':'JPY'", "'currency':'','ccy':'JPY'"})
     void aCreditInAnotherCurrencyIsRefused(String field) {
         assertThat(faultOfCredit(25, field)).contains("bills in USD");
     }
@@ -163,6 +205,14 @@ class StrayValueTest {
         String note = "'trace':'\\'" + "x".repeat(100_000) + "'";
         assertThat(faultOfVerdict("void", note)).isNull();
         assertThat(faultOfVerdict("void", note + ",'x':'undo'")).contains("would void");
+    }
+
+    private static String click(String fields) {
+        return ("{" + CLICK + "," + fields + "}\n").replace('\'', '"');
+    }
+
+    private static @Nullable String faultOfClick(String fields) {
+        return faultOf(() -> new ClickReader("USD", new KnownLayouts()), CLICK + "," + fields);
     }
 
     private static @Nullable String faultOfCredit(long micros, String field) {
