@@ -37,6 +37,9 @@ class MoneyColumnsTest {
         "Dr/Cr,CR,-80",
         "type,refund,-80",
         "DC,D,80",
+        "S/H,S,80",
+        "S/H,H,-80",
+        "Posting Key,40,80",
         "+/-,-,80",
         "side,debit,80",
         "side,credit,-80",
@@ -81,10 +84,22 @@ class MoneyColumnsTest {
         String rows = "credit_id,advertiser_id,amount_micros,DC,ticket\na,1,8,C,-\nb,1,-8,D,7";
         assertThat(run(CREDITS, rows)).as(err.toString()).isZero();
         assertThat(out.toString()).hasLineCount(2);
+        assertThat(run(CREDITS, "credit_id,advertiser_id,amount_micros,S/H\na,1,8,H\nb,1,-8,S"))
+                .as(err.toString())
+                .isZero();
+        assertThat(out.toString()).hasLineCount(4);
     }
 
     @ParameterizedTest
-    @CsvSource({"action_type,retract", "retract,true", "is_fraud,false", "verdict,valid", "%,50", "$,0.10"})
+    @CsvSource({
+        "action_type,retract",
+        "retract,true",
+        "retract,1.0",
+        "is_fraud,false",
+        "verdict,valid",
+        "%,50",
+        "$,0.10"
+    })
     void aRowThatSaysItIsNoVoidIsNotVoided(String column, String word) throws IOException {
         assertRefused("void", "click_id," + column + "\nc," + word, column);
         assertRefused("void", json("{'click_id':'c','" + column + "':'" + word + "'}"), column);

@@ -17,9 +17,13 @@ import java.util.stream.Stream;
  * and so only looks words up.
  */
 public enum StrayValue {
-    CREDIT("+ c cr crd crdt cred credit credits creditmemo creditnote"),
+    CREDIT("+ c cr crd crdt cred credit credits creditmemo creditnote"
+            + " crédit credito crédito kredit haben gutschrift haber avere alacak кредит 贷 貸 贷方 貸方 대변"),
     CHARGE(
-            "- \u2212 d db dr dbt dbit deb debit débit debits debitmemo debitnote charge charges surcharge negative minus"),
+            "- \u2212 d db dr dbt dbit deb debit débit debits debitmemo debitnote charge charges surcharge negative minus"
+                    + " debito débito debet soll belastung debe dare addebito borç дебет 借 借方 차변"),
+    /** It is in a column for debit or credit, but may be either. */
+    UNKNOWN_SIDE(""),
     /** It takes something back, so it is neither a credit nor a void. */
     UNDOING("retract retracted retraction unvoid undo revert reverted reinstate reinstated"),
     /** A void reverses a charge, so this speaks only against a credit. */
@@ -42,8 +46,14 @@ public enum StrayValue {
     static final int MAX_JSON_BYTES = 2 + 6 * MAX_CHARACTERS;
 
     private static final Map<String, StrayValue> BY_WORD = new HashMap<>();
-    private static final Set<String> YES = Set.of("true", "yes", "y", "t", "x", "1");
-    private static final Set<String> NO = Set.of("false", "no", "n", "f", "0");
+    private static final Set<String> YES = Set.of("true", "yes", "y", "t", "x", "ja", "wahr", "vrai", "verdadero");
+    private static final Set<String> NO = Set.of("false", "no", "n", "f", "nein", "falsch", "faux", "falso");
+
+    /** A column of flags that has gaps comes out of pandas as 1.0 and 0.0. */
+    private static final Pattern FLAG = Pattern.compile("[01](?:[.,]0+)?");
+
+    /** As the name of a number, these mean other things, such as a conversion rate. */
+    private static final Set<String> ABBREVIATIONS = Set.of("c", "d", "cr", "db");
 
     /** These are as often evidence, as in {@code captcha: valid}, so they count only under a name for the finding. */
     private static final Set<String> HONEST = Set.of("valid", "legit", "legitimate", "clean", "genuine", "human");
@@ -84,9 +94,17 @@ public enum StrayValue {
             return SHARE;
         }
         String word = text.length() == 1 ? text.toLowerCase(Locale.ROOT) : word(text);
-        if (word.equals("1") && !text.strip().equals("1")) {
-            // A score, such as -1 or 1%, is no flag.
-            return NOTE;
+        StrayValue meaning = ofWord(name, text, word);
+        if (word.isEmpty() || (meaning != NOTE && meaning != CREDIT && meaning != CHARGE)) {
+            return meaning;
+        }
+        StrayValue side = LedgerSides.of(name, word);
+        return side == CREDIT || side == CHARGE || meaning == NOTE ? side : meaning;
+    }
+
+    private static StrayValue ofWord(String name, String text, String word) {
+        if (!word.isEmpty() && Character.isDigit(word.charAt(0))) {
+            return ofNumber(subject(name), text.strip(), word);
         }
         if (YES.contains(word) || NO.contains(word)) {
             return ofFlag(subject(name), YES.contains(word));
@@ -98,6 +116,22 @@ public enum StrayValue {
             return NOTE;
         }
         return BY_WORD.getOrDefault(word, isCurrency(name, text) ? CURRENCY : NOTE);
+    }
+
+    /** A score, such as -1 or 1%, is no flag. But any number or date under a name such as {@code retracted} or {@code Soll} says that. */
+    private static StrayValue ofNumber(String subject, String number, String word) {
+        if (word.equals("0") || FLAG.matcher(number).matches()) {
+            return ofFlag(subject, word.charAt(0) == '1');
+        }
+        if (ABBREVIATIONS.contains(subject) || word.chars().noneMatch(c -> c >= '1' && c <= '9')) {
+            return NOTE;
+        }
+        StrayValue named = BY_WORD.getOrDefault(subject, NOTE);
+        return switch (named) {
+            case CREDIT, CHARGE -> number.startsWith("-") ? UNKNOWN_SIDE : named;
+            case UNDOING -> named;
+            default -> NOTE;
+        };
     }
 
     /** Elsewhere a dash stands for an empty value. */
@@ -134,7 +168,8 @@ public enum StrayValue {
         return word.substring(word.startsWith("is") ? 2 : 0, end);
     }
 
-    private static String word(String text) {
+    /** Its letters and digits, in lower case. */
+    static String word(String text) {
         StringBuilder word = new StringBuilder(text.length());
         for (int i = 0; i < text.length(); i++) {
             if (Character.isLetterOrDigit(text.charAt(i))) {
@@ -157,6 +192,7 @@ public enum StrayValue {
 
     public boolean contradicts(long amountMicros) {
         return this == SHARE
+                || this == UNKNOWN_SIDE
                 || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING || this == REVERSAL);
     }
 

@@ -34,18 +34,47 @@ class StrayValueTest {
                 "'x':'Debit Memo'",
                 "'sens':'Débit'",
                 "'x':'\\u0044r.'",
-                "'reversal':'Y'"
+                "'reversal':'Y'",
+                "'debit_flag':1.0",
+                "'S/H':'S'",
+                "'SHKZG':'S'",
+                "'Soll/Haben-Kennzeichen':'S'",
+                "'Kennzeichen H / S':'s'",
+                "'Seite':'Soll'",
+                "'Soll':'25,00','Haben':'0,00'",
+                "'Dr':25.00,'Cr':''",
+                "'Af Bij':'Af'",
+                "'Wn/Ma':'Wn'",
+                "'Cargo/Abono':'C'",
+                "'tipo':'Débito'",
+                "'借贷标志':'借'"
             })
     void whatSaysChargePassesOnlyBesideANegativeAmount(String field) {
         assertThat(faultOfCredit(25, field)).contains("negative for a charge");
         assertThat(faultOfCredit(-25, field)).isNull();
     }
 
-    /** German ledgers write <i>Soll</i> for a debit. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'Posting Key':40",
+                "'BSCHL':'01'",
+                "'Dr/Cr Indicator':1",
+                "'S/H':'?'",
+                "'T/K':'T'",
+                "'B/A':'A'",
+                "'Soll':-25"
+            })
+    void aSideThatIsNotUnderstoodIsRefusedBesideEitherSign(String field) {
+        assertThat(faultOfCredit(25, field)).contains("negative for a charge");
+        assertThat(faultOfCredit(-25, field)).contains("negative for a charge");
+        assertThat(faultOfVerdict("void", field)).isNull();
+    }
+
     @Test
     @KnownIssue(failsWith = "why a charge is not entered as a credit")
-    void aChargeThatIsMarkedInAnotherLanguageIsRefused() {
-        assertThat(faultOfCredit(25, "'S/H':'S'"))
+    void aChargeThatOnlyACodeUnderAnUnknownNameMarksIsRefused() {
+        assertThat(faultOfCredit(25, "'Buchungsart':'S'"))
                 .as("why a charge is not entered as a credit")
                 .isNotNull();
     }
@@ -101,8 +130,19 @@ class StrayValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'DC':'C'", "'+/-':'+'", "'side':'Credit'"})
-    void whatSaysCreditIsRefusedBesideANegativeAmount(String field) {
+    @ValueSource(
+            strings = {
+                "'DC':'C'",
+                "'+/-':'+'",
+                "'side':'Credit'",
+                "'S/H':'H'",
+                "'SHKZG':'H'",
+                "'D/H':'H'",
+                "'Af Bij':'Bij'",
+                "'Soll':'0,00','Haben':'25,00'"
+            })
+    void whatSaysCreditPassesOnlyBesideAPositiveAmount(String field) {
+        assertThat(faultOfCredit(25, field)).isNull();
         assertThat(faultOfCredit(-25, field)).isNotNull();
     }
 
@@ -124,6 +164,32 @@ class StrayValueTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'size':'S'",
+                "'priority':'H'",
+                "'aprobado':'S'",
+                "'Aprobado (S/N)':'S'",
+                "'Approved Y/N':'Y'",
+                "'A/B':'B'",
+                "'A/C':1200",
+                "'I/O':'IO-7'",
+                "'New/Existing':'New'",
+                "'dc':'fra1'",
+                "'country':'AF'",
+                "'vertical':'cargo'",
+                "'cr':0.04",
+                "'db':3",
+                "'S/H':''",
+                "'/':'x'",
+                "'a/':'b'"
+            })
+    void whatOnlyLooksLikeALedgersCodePasses(String field) {
+        assertThat(faultOfCredit(25, field)).isNull();
+        assertThat(faultOfCredit(-25, field)).isNull();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"'ccy':'jpy'", "'devise':'JPY'", "'a':'USD','b':'JPY'", "'currency':'','ccy':'JPY'"})
     void aCreditInAnotherCurrencyIsRefused(String field) {
         assertThat(faultOfCredit(25, field)).contains("bills in USD");
@@ -135,6 +201,13 @@ class StrayValueTest {
                 "'action_type':'retract'",
                 "'x':'Undo'",
                 "'retract':true",
+                "'retract':1.0",
+                "'retract':'1,00'",
+                "'retract':-1",
+                "'retract':'WAHR'",
+                "'retracted':'2027-01-05T12:00:03Z'",
+                "'is_fraud':0.0",
+                "'false_positive':1.0",
                 "'is_fraud':false",
                 "'verdict':'valid'",
                 "'%':50",
@@ -150,6 +223,13 @@ class StrayValueTest {
             strings = {
                 "'action_type':'void'",
                 "'retract':false",
+                "'retract':0.0",
+                "'retract':'NaN'",
+                "'is_fraud':1.0",
+                "'fraud':0.1",
+                "'human':0.1",
+                "'human':10",
+                "'valid':0.01",
                 "'is_fraud':true",
                 "'is_bot':false",
                 "'captcha':'valid'",
