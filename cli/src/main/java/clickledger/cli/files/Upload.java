@@ -110,7 +110,7 @@ final class Upload<T> {
             return currencyColumn == null || !problem.startsWith("currency is ")
                     ? problem
                     : currencyColumn + problem.substring("currency".length())
-                            + "; if the amount is already converted, rename that column";
+                            + "; if the amount is already converted, say so in a column called currency";
         }
     }
 
