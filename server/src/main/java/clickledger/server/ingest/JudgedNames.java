@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 
-/** What one request's unknown fields were found to be. All its items have the same few, and judging one takes microseconds. */
+/** What one request's unknown fields were found to be. Its items mostly have the same few. */
 final class JudgedNames<V> {
     private static final int MAX_NAMES = 1000;
 

@@ -50,7 +50,7 @@ public enum StrayValue {
     private static final Set<String> NO = Set.of("false", "no", "n", "f", "nein", "falsch", "faux", "falso");
 
     /** A column of flags that has gaps comes out of pandas as 1.0 and 0.0. */
-    private static final Pattern FLAG = Pattern.compile("[01](?:[.,]0+)?");
+    private static final Pattern DECIMAL_FLAG = Pattern.compile("[01][.,]0+");
 
     /** As the name of a number, these mean other things, such as a conversion rate. */
     private static final Set<String> ABBREVIATIONS = Set.of("c", "d", "cr", "db");
@@ -120,7 +120,9 @@ public enum StrayValue {
 
     /** A score, such as -1 or 1%, is no flag. But any number or date under a name such as {@code retracted} or {@code Soll} says that. */
     private static StrayValue ofNumber(String subject, String number, String word) {
-        if (word.equals("0") || FLAG.matcher(number).matches()) {
+        if (word.equals("0")
+                || number.equals("1")
+                || DECIMAL_FLAG.matcher(number).matches()) {
             return ofFlag(subject, word.charAt(0) == '1');
         }
         if (ABBREVIATIONS.contains(subject) || word.chars().noneMatch(c -> c >= '1' && c <= '9')) {

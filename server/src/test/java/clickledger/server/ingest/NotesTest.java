@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
-import clickledger.testkit.KnownIssue;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.stream.Collectors;
@@ -43,9 +42,8 @@ class NotesTest {
                 .allMatch(result -> result.index() % 2 == 1);
     }
 
-    /** A request can have a million. To refuse it early would do too. */
+    /** A request can have a million. */
     @Test
-    @KnownIssue(failsWith = "the bytes for each of many different names")
     void notesWhoseNamesAllDifferCostNoMore() {
         String lines = IntStream.range(0, ITEMS)
                 .mapToObj(item -> "{" + VERDICT + notes("feature_" + item) + "}\n")
