@@ -21,11 +21,28 @@ That held in two runs for each of ten columns: `DC`, `D/C`, `+/-`, `side`, `Dr/C
 **Fix.** `StrayValue` judges an unknown field by its value, in the API's readers and in the commands. A direction has any number of names but few values, and only one that contradicts the item is refused.
 A file's currency code is sent as its `currency`, for the cluster to judge. [The decision](../decisions/no-field-is-dropped.md#values) has the options.
 
-**Not changed.** The API and the Kafka sink still ignore a click's `currency_code`. A sender that converts its costs and keeps the bid's currency beside them sends the very same bytes, and 0.4.0's manual
-lets it. Refusing those would lose its clicks, in silence behind a shipper. A command refuses aloud, and the file is still there.
-
-**Limit.** The words are English, with the codes of ledgers. `S` for *Soll*, or a posting key of `40`, still passes. The known issues name this and the click's `currency_code`.
+That left a click's `currency_code` in the API and the Kafka sink, which was [fixed later](2027-01-10-currency-code-billed-as-own.md).
 
 **Tests.** `StrayValueTest`, for both parsers, and new cases in `MoneyColumnsTest`. Those that expect a refusal or a currency failed before. The check's script passes, also with `--control`, and so did `import` and `void` on a running cluster.
 
-**Expected to fail:** `StrayValueTest.aChargeThatIsMarkedInAnotherLanguageIsRefused` and `aClickWithAnotherCurrencyCodeIsRefused`.
+## Ledgers' codes
+
+The words were English, so `S` for *Soll* under `S/H`, or a posting key of `40`, still passed.
+
+| rule | result |
+|---|---|
+| Take `S` for a charge under any name, as `D` is | Refuses `size: S`, and `aprobado: S`, which is Spanish for yes. [The last such widening](2027-01-10-sound-voids-refused.md) refused sound input |
+| Refuse every value of one letter, or every unknown field | Complete, but refuses `priority: H`, or the `ticket_id` that the manual allows |
+| Refuse the name `S/H`, as `Dr/Cr` is | Also refuses the rows whose sign is right |
+| **Read a code under a name for the two sides, and refuse what is not understood there** | Chosen. It is in `LedgerSides` |
+
+Only the last was built. A name counts if it joins a known pair in either order, as `Soll/Haben-Kennzeichen`, `SHKZG` and `Af Bij` do, or is that of a posting key. An unknown pair of abbreviations counts too if the value is one of them,
+as `T` under `T/K` is, which needs no list of languages. `Y/N` and the like are exempt. Whole words such as `Soll` and `débito` count under any name, and so does a number in a column `Soll` or `Dr`.
+The pairs come from a model's knowledge of ledgers, and were not tried on real exports.
+
+**Cost.** A credit with a posting key is refused even if its sign is right, and so is a note such as `EU` under `US/EU`. The error names the field.
+
+**Tests.** New cases of `StrayValueTest` and `MoneyColumnsTest`. Those that expect a refusal were seen failing without the fix, and `whatOnlyLooksLikeALedgersCodePasses` holds the other side.
+On a real node, the API and `credits send --apply` refused `S` beside a positive amount, and took it beside a negative one. 0.4.0 entered it as a credit.
+
+**Still open.** A code under a name that says nothing, such as `S` under `Buchungsart`, has the same form as a note. `StrayValueTest.aChargeThatOnlyACodeUnderAnUnknownNameMarksIsRefused` is expected to fail.

@@ -26,8 +26,6 @@ that has not had its turn 2.25 s after its last byte. That body is never parsed,
 
 **Not chosen.** One cache for the node would be shared by tokens, and need eviction. To stop a parse at the deadline would refuse a slow request for ever.
 
-**What is left,** by reading. A body of a million fields whose names all differ still takes seconds to parse. It is answered late, and holds one thread for that long.
-
 **Cost.** Under overload a large write can get 429 where it waited. Bodies of up to 512 KiB take the same way as before.
 
 **Tests.** `NotesTest` and `LargeBodiesTest`. The two cases that count allocations failed before, and so did `itsSenderGets429WhileAllThreadsAreBusy`.
@@ -35,4 +33,16 @@ The check's script passed on three cores that a simulation also used: the slowes
 Its control failed on those cores: all senders were confirmed, but one 503 came after 5.6 s. That was not traced. A parse that has begun has no deadline, which may be why.
 Without the simulation beside it, the control passed, with no answer over 1 s.
 
-`NotesTest.notesWhoseNamesAllDifferCostNoMore` is expected to fail. It counts the bytes that 80,000 different names allocate, since a test asserts no speed.
+## Names that all differ
+
+Remembering names did nothing for a body with a million different ones. `StrayField` now looks a name's words up, and runs no regular expression for a verdict. Three million random names, made of the old patterns' words,
+got the same kind from both versions. A limit on different names would have been less code, but a shipper repeats a refused batch for ever.
+
+| 10,000 items with 100 names each, on one node with two busy cores | first request | second |
+|---|---|---|
+| Voids, 0.4.0 | 7.4 s | 4.7 s |
+| Voids, now | 3.8 s | 1.2 s |
+| Credits, 0.4.0 | 3.5 s | 5.5 s |
+| Credits, now | 2.8 s | 2.2 s |
+
+`NotesTest.notesWhoseNamesAllDifferCostNoMore` failed before. It counts the bytes that 80,000 different names allocate, since a test asserts no speed.

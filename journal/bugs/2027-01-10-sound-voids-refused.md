@@ -17,12 +17,13 @@ The error names `currency`, which the line doesn't have. Nothing here is silent.
 
 **Fix.** The words for a reversal no longer refuse a void, and a `1` with a sign or a `%` is no flag. On a real node the four voids of the last two rows are now taken.
 A positive credit with such a word is still refused, since it may as well reverse a credit. A void that uses it to mean a retraction voids, as on 0.4.0.
-The steps for a shipper after a restore now say to rename such a currency's field.
 
 A flag that clears a click of one fault now passes beside a field that finds another. Alone it still refuses the void, and so do `"valid": true` and `"false_positive": true` beside anything.
 The words that convict are a short list, so a void with `"is_fraud": false` and a category of the vendor's own is still refused. Ignoring such flags altogether would void cleared clicks in silence.
-`import` still rejects the converted cost, since it can't tell it from one that is not converted. Its error now names the column and says to rename it.
+`import` still rejects the converted cost, since it can't tell it from one that is not converted. Its error names the column, and [the API now agrees](2027-01-10-currency-code-billed-as-own.md).
 
 **Tests.** Five cases of `StrayValueTest.aVendorsEvidencePasses`, `aFlagThatAcquitsPassesBesideOneThatConvicts`, two cases of `MoneyColumnsTest.notesAndAClicksOwnFieldsSpoilNoVoid` and
 `RoughSendingTest.aRejectedCurrencyIsNamedByItsColumn`, all seen failing without their fix. On a real node the finder's script had all eight voids taken, as did its control.
 It also asked `import` to take the line, which it doesn't, and is deleted.
+
+**Expected to fail:** `StrayValueTest.aVendorsOwnCategoryConvictsToo`.

@@ -273,6 +273,14 @@ class StrayValueTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "the refusal of a void for a click that is invalid but no fraud")
+    void aVendorsOwnCategoryConvictsToo() {
+        assertThat(faultOfVerdict("void", "'is_fraud':false,'category':'GIVT-crawler'"))
+                .as("the refusal of a void for a click that is invalid but no fraud")
+                .isNull();
+    }
+
+    @Test
     void aConvictionSpeaksOnlyForItsOwnItem() {
         String lines = "{%1$s,'action':'void','fraud':true}\n{%1$s,'action':'void','ivt':false}\n".formatted(VERDICT);
         ParsedBatch<?> batch = new ParsedBatch<>(new VerdictReader("vendor"), ShardMap.initial(1, 1), 0);
