@@ -8,4 +8,4 @@ K140. The independent check of outside programs found it, on 0.4.0, with a real 
 
 **Fix.** `minAvailable` is the number of nodes less one.
 
-**Test.** `.ci/lint-containers` checks the rendered budget for two and for three nodes.
+**Test.** `.ci/lint-containers` checks the rendered budget for two and for three nodes. The finder's script [passes too](../measurements/check-of-the-readme-and-users-files.md), on Kubernetes 1.34.3.
