@@ -12,4 +12,6 @@ with reused ids were duplicates, and that it listed 2,000 of 2,000 unchanged ret
 An unchanged retry is still called known, though a later void with no time may have needed it.
 A whole fix needs a new kind of row, which is a duplicate whatever its stamp. That was not tried.
 
+**On three nodes,** with the storing of retries undone, [retry_after_resend.py](../experiments/check-of-the-resend/retry_after_resend.py) still billed 7 clicks for 3. The resend listed three of the four ids, and not the one with the unchanged retry.
+
 **The tests** are `ResentRowsTest.itsRepeatIsNotBilledThenEither` and `aLostRetryStillLeadsALaterVoidToItsClick`, which are expected to fail.

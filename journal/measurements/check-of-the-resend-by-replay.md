@@ -2,6 +2,7 @@
 
 A model made it, on three real nodes with a manual clock. [The scripts](../experiments/check-of-the-resend) run from the root of a checkout.
 *First* is the replay alone, and *second* is the version that also keeps lost retries and compares what a click bills.
+The keeping of retries has since been undone. [A later check](check-of-the-last-resend.md) ran that third version.
 
 ## Random stories
 
