@@ -35,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
     private static final ShardId SHARD = ShardId.click(0);
@@ -111,8 +113,9 @@ class RouterTest {
     }
 
     /** Their sender repeats only them, and so shows its backlog to no other leader. */
-    @Test
-    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode(boolean asVarintRows) {
         for (TestNode node : nodes) {
             node.peers.directory().update(ShardMap.initial(1, 1));
             node.peers.directory().allowFormat(FormatVersion.newest());
@@ -122,7 +125,8 @@ class RouterTest {
         await().atMost(Duration.ofMillis(PATIENT_MS))
                 .until(() -> third.clickLeads().equals(List.of(new LeadWatch.Lead(2, 1))));
 
-        var clicks = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
+        var columns = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
+        Request<Stored> clicks = asVarintRows ? columns.asVarintRows() : columns;
         await().atMost(Duration.ofMillis(PATIENT_MS)).until(() -> {
             refusal(nodes.getFirst().router.callLeader(SHARD, clicks, PATIENT_MS));
             return third.clickLeads().isEmpty() && third.leader(SHARD).isPresent();
