@@ -22,8 +22,8 @@ final class ClockCatchUp {
     /** Fewer clicks of one time are stragglers, and no backlog's front. */
     private static final int LEAST_FRONT_CLICKS = 5;
 
-    /** A sender that retries this often has its turn before the next step. */
-    static final long STEP_EVERY_MS = 60_000;
+    /** Each sender makes a request this often. */
+    private static final long TURN_MS = 60_000;
 
     /** A leap may be this many times as long as the clicks have asked for it, since a burst soon passes. */
     private static final long LEAP_PER_WAIT = 60;
@@ -52,12 +52,17 @@ final class ClockCatchUp {
     private final RecentClicks old = new RecentClicks();
 
     /** The event times that must stay valid. */
-    private final RecentLows keptValid = new RecentLows(STEP_EVERY_MS);
+    private final RecentLows keptValid;
 
     /** The lowest of them since this node last saw every backlog. One that it can't see may have got no further. */
-    private long lastSeenLowMs = Long.MAX_VALUE;
+    private long lastSeenLowMs;
 
     private boolean seesEveryBacklog;
+
+    /** How long the time has been held for backlogs that this node can't see. After a day it goes by those that it can. */
+    private final HeldTime heldUnseen = new HeldTime();
+
+    private boolean awaitsUnseen = true;
 
     private final HeldTime held = new HeldTime();
 
@@ -76,6 +81,17 @@ final class ClockCatchUp {
     /** @param local whether any one click sets the goal */
     ClockCatchUp(boolean local) {
         this.local = local;
+        keptValid = new RecentLows(longestUnseenMs(local));
+        // A backlog from before this node's start may be of any age, but a local cluster's first click pulls at once.
+        lastSeenLowMs = local ? Long.MAX_VALUE : 0;
+    }
+
+    /**
+     * One turn for a sender to repeat its waiting rows, which may reach a single leader, and one to show its next. A local
+     * cluster pulls from its very start, and a second turn would delay every catch-up.
+     */
+    static long longestUnseenMs(boolean local) {
+        return (local ? 1 : 2) * TURN_MS;
     }
 
     /** Attempts past {@code latestMs} are rejected, and say nothing. */
@@ -109,8 +125,12 @@ final class ClockCatchUp {
     /** Call it with each round of heartbeats. */
     void review(long offsetMs, long elapsedMs, boolean seesEveryBacklog) {
         keepValid(offsetMs, elapsedMs);
-        this.seesEveryBacklog = seesEveryBacklog;
-        lastSeenLowMs = seesEveryBacklog ? keptValid.lowest() : Math.min(lastSeenLowMs, keptValid.lowest());
+        if (seesEveryBacklog) {
+            heldUnseen.clear();
+            awaitsUnseen = true;
+        }
+        this.seesEveryBacklog = seesEveryBacklog || !awaitsUnseen;
+        lastSeenLowMs = this.seesEveryBacklog ? keptValid.lowest() : Math.min(lastSeenLowMs, keptValid.lowest());
         if (!offered || local) {
             return;
         }
@@ -137,6 +157,9 @@ final class ClockCatchUp {
         keepValid(offsetMs, elapsedMs);
         long safeMs = farthestPast(Math.min(lastSeenLowMs, keptValid.lowest()));
         long nextMs = Math.max(offsetMs, Math.min(goalMs, safeMs - elapsedMs));
+        if (nextMs < goalMs && !seesEveryBacklog && heldUnseen.isTooLong(nextMs, elapsedMs)) {
+            awaitsUnseen = false;
+        }
         if (nextMs < goalMs && seesEveryBacklog && held.isTooLong(nextMs, elapsedMs)) {
             // Only those that hold it now, since a backlog that does gain may be a little ahead of them.
             awaitedFromOffsetMs = nextMs - MAX_STEP_MS + 2 * DISORDER_MS;
@@ -153,13 +176,15 @@ final class ClockCatchUp {
     /** The latest time to which a leap costs the last minute's backlogs nothing. An operator answers for any others. */
     long farthestMs(long offsetMs, long elapsedMs) {
         keepValid(offsetMs, elapsedMs);
-        return farthestPast(keptValid.lowest());
+        return farthestPast(keptValid.lowestSince(elapsedMs - TURN_MS));
     }
 
     /** Call it while there is no lag. */
     void caughtUp() {
         taken.clear();
         held.clear();
+        heldUnseen.clear();
+        awaitsUnseen = true;
         awaitedFromOffsetMs = NONE;
         if (!local) {
             clear();

@@ -17,9 +17,7 @@ public final class LeadWatch {
 
     LeadWatch(int self, boolean local) {
         this.self = self;
-        // One turn for a sender to have its waiting rows taken, and one to show its next. A local cluster pulls from
-        // its very start, and a second turn would delay every catch-up.
-        settleMs = (local ? 1 : 2) * ClockCatchUp.STEP_EVERY_MS;
+        settleMs = ClockCatchUp.longestUnseenMs(local);
     }
 
     void note(List<Lead> now, long elapsedMs) {

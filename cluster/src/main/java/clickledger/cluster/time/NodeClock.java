@@ -162,7 +162,8 @@ public final class NodeClock {
         if (isCaughtUp) {
             pull.caughtUp();
         }
-        pull.review(offsetMs, elapsedMs, isCaughtUp || leads.coversEveryShard(elapsedMs));
+        // A local cluster's first click after a sleep pulls at once, whoever leads.
+        pull.review(offsetMs, elapsedMs, (around.local() && isCaughtUp) || leads.coversEveryShard(elapsedMs));
         if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
             followPull(elapsedMs);
         }

@@ -33,6 +33,15 @@ final class RecentLows {
         return lows.getFirst().value();
     }
 
+    /** In the part of that span which begins then. */
+    long lowestSince(long fromMs) {
+        return stream()
+                .filter(low -> low.sinceMs() <= fromMs)
+                .mapToLong(Low::value)
+                .max()
+                .orElse(lowest());
+    }
+
     Stream<Low> stream() {
         return lows.stream();
     }

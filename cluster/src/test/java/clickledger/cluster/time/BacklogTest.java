@@ -113,6 +113,26 @@ class BacklogTest {
         assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
     }
 
+    /** The first minutes decide, in which a few clicks of a request wait for a step. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void sendersThatPauseBeforeARepeatAndAfterItLoseNothing(long seed) {
+        random = new SplittableRandom(seed);
+        stop(false, 3 * DAY);
+        List<Sender> senders = IntStream.rangeClosed(0, random.nextInt(3))
+                .mapToObj(_ -> new Sender(100, random.nextInt(3000, 4300), random.nextLong(40, 51) * SECOND, false))
+                .toList();
+        for (Sender sender : senders) {
+            sender.pauseMs = 50 * SECOND;
+            sender.nextTryMs = clocks.trueMs + random.nextLong(MINUTE);
+        }
+        clocks.run(25 * MINUTE, () -> {
+            sendLive(6 * HOUR);
+            senders.forEach(Sender::send);
+        });
+        assertThat(clocks.box(1).errorMs()).isGreaterThan(-3 * DAY + 17 * HOUR);
+    }
+
     /** The operator confirms the next half day whenever all senders wait. Each may begin up to an hour late. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -133,10 +153,10 @@ class BacklogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 10", "false, 40", "true, 40"})
-    void aRequestThatIsRepeatedWholeDoesNotHoldTheTimeBack(boolean local, long hours) {
+    @CsvSource({"false, 10, 20", "false, 40, 22", "true, 40, 20"})
+    void aRequestThatIsRepeatedWholeDoesNotHoldTheTimeBack(boolean local, long hours, long limitMinutes) {
         stop(local, hours * HOUR);
-        runUntilDone(List.of(new Sender(4800, 1, 10 * SECOND, true)), 20 * MINUTE, () -> {});
+        runUntilDone(List.of(new Sender(4800, 1, 10 * SECOND, true)), limitMinutes * MINUTE, () -> {});
     }
 
     /** A fast sender's clicks of the last minute span hours, and protect its late ones by themselves. */
@@ -197,9 +217,22 @@ class BacklogTest {
         finish(sender);
     }
 
-    /** One click waits for a step. Its repeat reaches one leader, and the next request comes 80 s after the step. */
+    /** A shard lacks a leader for one request, whose repeat is all that comes in the next minute and a half. */
     @Test
     @KnownIssue(failsWith = "lost clicks")
+    void onALocalClusterASenderThatPausesBeforeARepeatAndAfterItIsNotPassed() {
+        Sender sender = holdTheTime(true, 50 * SECOND, 50 * SECOND);
+        runBeside(sender, sender.nextTryMs - clocks.trueMs - ROUND_MS);
+
+        lead(1, NOBODY);
+        runBeside(sender, 4 * SECOND);
+        lead(1, 2);
+
+        finish(sender);
+    }
+
+    /** One click waits for a step. Its repeat reaches one leader, and the next request comes 80 s after the step. */
+    @Test
     void aSenderThatPausesBeforeARepeatAndAfterItIsNotPassed() {
         stop(false, 3 * DAY);
         clocks.run(14 * MINUTE, () -> sendLive(6 * HOUR));
@@ -217,23 +250,82 @@ class BacklogTest {
         assertThat(offer(frontMs + 1, frontMs + 2)).as("lost clicks").containsOnly(Answer.ACCEPTED);
     }
 
-    /** No backlog of the stop can be older than the stop. */
+    /** Machines may boot with the time at which they stopped, and so have no lag at first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogThatHasWaitedForAShardSinceBeforeTheStopIsNotPassed(boolean bootWithOldTime) {
+        stopWhileABacklogWaits(false, bootWithOldTime);
+    }
+
     @Test
-    void aShardWithNoLeaderDoesNotHoldUpTheFirstStep() {
-        stop(false, 10 * HOUR);
+    @KnownIssue(failsWith = "lost clicks")
+    void onALocalClusterABacklogThatHasWaitedForAShardSinceBeforeTheStopIsNotPassed() {
+        stopWhileABacklogWaits(true, false);
+    }
+
+    /** The sender is 12 h behind, and its shard stays down for an hour after the start. */
+    private void stopWhileABacklogWaits(boolean local, boolean bootWithOldTime) {
+        stop(local, 0);
+        stoppedMs -= 12 * HOUR;
+        Sender sender = new Sender(100, 50, 2 * SECOND, false);
         lead(1, NOBODY);
-        clocks.run(16 * MINUTE, () -> sendLive(6 * HOUR));
+        sender.send();
+        assertThat(sender.waits()).isTrue();
+
+        clocks.setAllWallErrors(bootWithOldTime ? -3 * DAY : 0);
+        clocks.outage(3 * DAY);
+        clocks.run(MINUTE);
+        clocks.setAllWallErrors(0);
+        runBeside(sender, HOUR);
+        lead(1, 2);
+
+        runBeside(sender, 20 * MINUTE);
+        assertThat(sender.isDone()).isTrue();
+        assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+    }
+
+    @Test
+    void aShardThatLosesItsLeaderAfterTheStartDoesNotHoldUpTheFirstStep() {
+        stop(false, 10 * HOUR);
+        clocks.run(3 * MINUTE, () -> sendLive(6 * HOUR));
+        lead(1, NOBODY);
+        clocks.run(13 * MINUTE, () -> sendLive(6 * HOUR));
         assertThat(clocks.errorsMs()).allMatch(ms -> ms >= -MINUTE);
+    }
+
+    /** A failed write looks like a moment with no leader. The last case is a shard that stays down. */
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 2", "false, 60"})
+    void writesThatKeepFailingHoldLiveClicksForADay(boolean local, long secondsInEachMinute) {
+        stop(local, 3 * DAY);
+        Runnable fail = () -> {
+            clocks.lacksALeader = clocks.trueMs % MINUTE < secondsInEachMinute * SECOND;
+            sendLive(SECOND);
+        };
+        clocks.run(23 * HOUR, fail);
+        assertThat(clocks.errorsMs()).allMatch(ms -> ms < -DAY);
+
+        clocks.run(HOUR + 30 * MINUTE, fail);
+        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
+    }
+
+    /** Others' writes fail. It gains, and is seen in each minute. */
+    @Test
+    void aBacklogThatIsSeenStillHoldsTheTimeAfterADayOfFailedWrites() {
+        Sender sender = holdTheTime(false, 2 * SECOND, 40 * SECOND);
+        long heldAtMs = clocks.box(1).errorMs();
+        clocks.lacksALeader = true;
+        runBeside(sender, 25 * HOUR);
+
+        assertThat(clocks.box(1).errorMs()).as("the time is held back").isBetween(heldAtMs + HOUR, -DAY);
     }
 
     /** Leaves a slow backlog that has held the time for some minutes, against live clicks. */
     private Sender holdTheTime(boolean local, long retryMs, long pauseMs) {
         stop(local, 3 * DAY);
         Sender sender = new Sender(100, 5000, retryMs, false);
-        sender.pauseMs = 50 * SECOND - retryMs;
-        runBeside(sender, 20 * MINUTE);
         sender.pauseMs = pauseMs;
-        runBeside(sender, 3 * MINUTE);
+        runBeside(sender, 23 * MINUTE);
         assertThat(clocks.box(1).errorMs()).isBetween(-3 * DAY + 17 * HOUR, -DAY);
         return sender;
     }

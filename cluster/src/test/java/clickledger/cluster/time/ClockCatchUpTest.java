@@ -88,10 +88,10 @@ class ClockCatchUpTest {
 
         run(2 * MINUTE, Senders.BUSY);
         long stepMs = 17 * HOUR + 30 * MINUTE;
-        assertThat(farthestAheadMs).isBetween(stepMs - 5 * MINUTE, 2 * stepMs);
-        for (int minute = 0; minute < 4; minute++) {
+        assertThat(farthestAheadMs).isBetween(stepMs - 5 * MINUTE, stepMs);
+        for (int step = 0; step < 4; step++) {
             long beforeMs = farthestAheadMs;
-            run(MINUTE, Senders.BUSY);
+            run(2 * MINUTE, Senders.BUSY);
             assertThat(farthestAheadMs - beforeMs).isLessThanOrEqualTo(stepMs);
         }
         assertThat(farthestAheadMs).isBetween(3 * DAY - 5 * MINUTE, 3 * DAY);
@@ -352,7 +352,7 @@ class ClockCatchUpTest {
                     .limit(1440)
                     .toArray();
             while (part.length > 0) {
-                assertThat(clocks.trueMs - startMs).isLessThan(23 * MINUTE);
+                assertThat(clocks.trueMs - startMs).isLessThan(25 * MINUTE);
                 part = offerAndKeepRetries(1, part);
                 clocks.run(SECOND);
             }
