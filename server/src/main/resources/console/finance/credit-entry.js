@@ -67,7 +67,7 @@ export function entryCard(visit, listAgain) {
     const { advertiser } = values;
     const micros = String(microsOf(values));
     const tries = () => [...awaited.values(), ...unanswered()].filter((sent) => sent.advertiser === advertiser);
-    const repeatedId = () => tries().find((sent) => sent.micros === micros)?.creditId;
+    const repeatedId = () => tries().find((sent) => sent.amounts.includes(micros))?.creditId;
     const plannedId = repeatedId() ?? tries()[0]?.creditId ?? newCreditId();
     if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, plannedId, signal))))
       return null;
@@ -76,10 +76,13 @@ export function entryCard(visit, listAgain) {
     fill(earlier);
     // After a reload, the entry before would pass for this one.
     history.replaceState(null, "", changed(visit, { entered: undefined }));
-    const sent = { creditId, advertiser, micros, digest: digestOf(contentOf(values)) };
+    const before = tries().flatMap((sent) => (sent.creditId === creditId ? sent.amounts : []));
+    const amounts = [...new Set([...before, micros])];
+    const sent = { creditId, advertiser, amounts, digest: digestOf(contentOf(values)) };
+    const hasNotice = unanswered().some((other) => other.creditId === creditId && !other.isNoted);
     awaited.set(creditId, sent);
     markSent(sent);
-    const notEntered = await send(values, creditId, signal);
+    const notEntered = await send(values, creditId, signal, () => hasNotice || markNoted(creditId));
     if (signal.aborted) return null;
     // Not as the form's outcome, which an edit in the meantime would keep from being shown.
     fill(earlier, notEntered);
@@ -145,8 +148,9 @@ async function consequence(values, creditId, signal) {
  * @param {Record<string, string>} values
  * @param {string} creditId
  * @param {AbortSignal} signal
+ * @param {() => void} onRefused
  */
-async function send(values, creditId, signal) {
+async function send(values, creditId, signal, onRefused) {
   try {
     const { duplicate } = await write("/v1/credits", {
       credit_id: creditId,
@@ -165,8 +169,10 @@ async function send(values, creditId, signal) {
   } catch (error) {
     if (!(error instanceof ApiError) || error.isTemporary) throw error;
     const stored = await find(creditId, signal);
-    if (!stored)
+    if (!stored) {
+      onRefused();
       throw new Error(error.message.replace(/\w+_\w+/g, (name) => (LABELS[name] ? `“${LABELS[name]}”` : name)));
+    }
     return notice(
       "warn",
       "This was not entered, because your earlier try was stored: ",

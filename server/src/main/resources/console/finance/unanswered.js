@@ -8,9 +8,9 @@ import { session } from "../lib/session.js";
  * @typedef {object} Sent
  * @property {string} creditId
  * @property {string} advertiser
- * @property {string} micros tells which of an advertiser's unanswered entries is being repeated
+ * @property {string[]} amounts in micros, of all entries that were sent with this id. They tell which id a repeat must take
  * @property {string} digest of the last entry that was sent with this id
- * @property {boolean} [isNoted] whether the user has read that it is not stored so far
+ * @property {boolean} [isNoted] whether the user has read that it is not stored so far, or was refused
  */
 
 function prefix() {

@@ -163,6 +163,45 @@ class ConsoleMoneyTest {
         assertThat(microsOf(64)).containsExactly(80_000_000L, 5_000_000L);
     }
 
+    /** Storage has no order that a page can rely on, so the test gives it the one that hurts. */
+    @Test
+    void aRepeatFindsItsIdThoughAnotherAmountHasUsedItSince() {
+        fillIn(69, "5");
+        browser.seesIn("dialog", "5.00");
+        Object other = inAnotherTab(() -> {
+            fillIn(69, "7");
+            return confirmAndHold();
+        });
+        Object first = confirmAndHold();
+        retype("amount", "9" + Keys.ENTER);
+        confirmAndHold();
+        browser.open("/cluster");
+        browser.seesInCard("Nodes", "ready");
+        browser.reload();
+        browser.script("""
+                const [real, id] = [Object.entries, arguments[0].credit_id];
+                Object.entries = (of) => of !== localStorage ? real(of)
+                    : real(of).sort(([a], [b]) => b.endsWith(id) - a.endsWith(id))""", other);
+        browser.open("/credits");
+        enter(69, "5");
+        browser.seesInCard("New entry", "Entered:", "a credit of 5.00");
+
+        change("/v1/credits", first);
+        assertThat(microsOf(69)).containsExactly(5_000_000L);
+    }
+
+    @Test
+    void aRefusedEntryIsNotCalledUnanswered() {
+        browser.setTime("day", "2072-01-05");
+        enter(70, "1");
+        browser.seesIn("[role=alert]", "“Day”");
+        browser.reload();
+        browser.seesInCard("New entry", "Advertiser id");
+        browser.awaitLoaded();
+
+        assertThat(browser.textOfCard("New entry")).doesNotContain("advertiser 70 got no answer");
+    }
+
     @Test
     void aConfirmationThatWasOpenRepeatsAnotherTabsUnansweredEntry() {
         fillIn(65, "80");
