@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.Sha256;
 import clickledger.support.Command;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -213,6 +214,33 @@ class VoidFilesTest {
         run("void", "--retract", corrected).succeeded();
 
         assertThat(clicksOf(9116)).isOne();
+    }
+
+    /** No backfill reaches that far, so the void has expired at once. */
+    @Test
+    void nothingIsLeftIfThatTimeWasAMonthBack() throws IOException {
+        assertThat(retractAfterCorrecting(9117, "2026-12-07T15:00:00Z").exitCode())
+                .isZero();
+        assertThat(clicksOf(9117)).isOne();
+    }
+
+    /** A backfill may still bring a click of that time. Only the same reason in both rows suggests that they meant one click. */
+    @Test
+    @KnownIssue(failsWith = "the exit code of the corrected file's retraction")
+    void norIfItWasTwoDaysBack() throws IOException {
+        assertThat(retractAfterCorrecting(9118, FIRST).exitCode())
+                .as("the exit code of the corrected file's retraction")
+                .isZero();
+    }
+
+    private static Command retractAfterCorrecting(long advertiser, String wrongTime) throws IOException {
+        String id = "misdated-" + advertiser;
+        String header = "click_id,reason,event_time";
+        storeAt(NOW, advertiser, id);
+        run("void", file(id + ".csv", header, id + ",case 4711," + wrongTime));
+        String corrected = file(id + ".csv", header, id + ",case 4711," + NOW);
+        run("void", corrected).succeeded();
+        return run("void", "--retract", corrected);
     }
 
     @Test
