@@ -52,6 +52,13 @@ public enum StrayValue {
     /** A column of flags that has gaps comes out of pandas as 1.0 and 0.0. */
     private static final Pattern DECIMAL_FLAG = Pattern.compile("[01][.,]0+");
 
+    /** Over the middle of a scale that ends at 1 or at 100. It convicts, since a score of 0.0 beside it looks like a flag. */
+    private static final Pattern HIGH_SCORE =
+            Pattern.compile("0[.,](50*[1-9]|[6-9])\\d*|(5[1-9]|[6-9]\\d|100)([.,]\\d+)?");
+
+    /** Programs write a time that is not set as one in the year 1, 1970 or 9999. */
+    private static final Pattern NO_DATE = Pattern.compile("([01]\\d|99)\\d\\d-");
+
     /** As the name of a number, these mean other things, such as a conversion rate. */
     private static final Set<String> ABBREVIATIONS = Set.of("c", "d", "cr", "db");
 
@@ -125,13 +132,16 @@ public enum StrayValue {
                 || DECIMAL_FLAG.matcher(number).matches()) {
             return ofFlag(subject, word.charAt(0) == '1');
         }
+        if (namesAFault(subject)) {
+            return HIGH_SCORE.matcher(number).matches() ? CONVICTION : NOTE;
+        }
         if (ABBREVIATIONS.contains(subject) || word.chars().noneMatch(c -> c >= '1' && c <= '9')) {
             return NOTE;
         }
         StrayValue named = BY_WORD.getOrDefault(subject, NOTE);
         return switch (named) {
             case CREDIT, CHARGE -> number.startsWith("-") ? UNKNOWN_SIDE : named;
-            case UNDOING -> named;
+            case UNDOING -> NO_DATE.matcher(number).lookingAt() ? NOTE : named;
             default -> NOTE;
         };
     }
@@ -155,13 +165,17 @@ public enum StrayValue {
         if (!isSet) {
             return GUILT.contains(subject) ? PARTIAL_ACQUITTAL : NOTE;
         }
-        if (GUILT.contains(subject) || FAULTS.contains(subject)) {
+        if (namesAFault(subject)) {
             return CONVICTION;
         }
         if (HONEST.contains(subject)) {
             return subject.equals("human") ? PARTIAL_ACQUITTAL : ACQUITTAL;
         }
         return subject.length() > 1 ? BY_WORD.getOrDefault(subject, NOTE) : NOTE;
+    }
+
+    private static boolean namesAFault(String subject) {
+        return GUILT.contains(subject) || FAULTS.contains(subject);
     }
 
     private static String subject(String name) {

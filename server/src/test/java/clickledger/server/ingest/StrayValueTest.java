@@ -111,6 +111,14 @@ class StrayValueTest {
         assertThat(faultOfClick(fields)).isNull();
     }
 
+    @Test
+    @KnownIssue(failsWith = "why euros are not billed as dollars")
+    void aClickWhoseOtherCurrencyIsSpeltOutIsRefused() {
+        assertThat(faultOfClick("'ccy':'Euro'"))
+                .as("why euros are not billed as dollars")
+                .isNotNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"'ccy':'USD'", "'ccy':null", "'ccy':7", "'ccy':'JPY','currency':'USD'"})
     void aSoundClicksLayoutLetsNoOtherCurrencyPass(String fields) {
@@ -225,6 +233,9 @@ class StrayValueTest {
                 "'retract':false",
                 "'retract':0.0",
                 "'retract':'NaN'",
+                "'retracted':'0001-01-01T00:00:00Z'",
+                "'retracted':'1970-01-01 00:00:00'",
+                "'retracted':'9999-12-31'",
                 "'is_fraud':1.0",
                 "'fraud':0.1",
                 "'human':0.1",
@@ -252,6 +263,9 @@ class StrayValueTest {
                 "'fraud':false,'invalid':true",
                 "'fraud':true,'ivt':false",
                 "'human':true,'farm':true",
+                "'fraud':0.97,'ivt':0.0",
+                "'bot':'0,6','fraud':0",
+                "'invalid':87.5,'fraud':0.0",
                 "'is_fraud':false,'category':'accidental'"
             })
     void aFlagThatAcquitsPassesBesideOneThatConvicts(String fields) {
@@ -263,6 +277,12 @@ class StrayValueTest {
             strings = {
                 "'fraud':false,'invalid':false",
                 "'human':true,'farm':false",
+                "'is_fraud':false,'bot':0.02",
+                "'is_fraud':0.0,'bot':0.5",
+                "'is_fraud':0.0,'bot':3",
+                "'is_fraud':0.0,'bot':-0.9",
+                "'is_fraud':0.0,'confidence':0.97",
+                "'fraud':0.97,'valid':1.0",
                 "'is_fraud':false,'check':'fraud'",
                 "'fraud':true,'valid':true",
                 "'fraud':true,'false_positive':true",
