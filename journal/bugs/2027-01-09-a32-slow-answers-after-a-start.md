@@ -27,4 +27,4 @@ The machine had other work, so the rows are only roughly alike.
 
 **Tests.** `WriteDeadlineTest`, and `ShardQueueTest.aNodeThatHasJustStartedKeepsMoreTimeForItsAnswer`.
 
-What is left is a [limit of speed](../../docs/sizing.md#limits-of-speed), and has left the known issues.
+What is left is a [limit of speed](../../docs/sizing.md#limits-of-speed). It has no `@KnownIssue` test, since tests assert no speed.

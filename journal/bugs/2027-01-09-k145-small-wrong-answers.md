@@ -19,7 +19,10 @@ K145. **Found by** the independent checks of billing and of clients and connecto
 
 For a time in the past, the command can't tell that from a right void. Say a file names an id at one time, for a click that has yet to be backfilled, and later names the same id at another time, for another click. It is then cut down
 to the second row and retracted. The cluster has the same verdicts, and the command the same file, as after a correction. Withdrawing the first void would bill a fraudulent click with exit code 0.
-Leaving it costs a second command, with `--all` or the printed list. So that behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case. It demands the opposite of what a test of the correction would, on the same input, so there is no `@KnownIssue` test.
+Leaving it costs a second command, with `--all` or the printed list. So that behaviour stays, and the manual now says what it is. `OddRowsTest` runs that case.
+
+`VoidFilesTest.norIfItWasTwoDaysBack` runs the correction, and is expected to fail. On the very same input it would demand the opposite of that test, so its two rows share a `reason`, which a fix could go by.
+A time that no backfill can reach needs no fix, since that void is `expired` at once. `nothingIsLeftIfThatTimeWasAMonthBack` shows that.
 
 The check's script `small_file_faults.py` still reports this: its wrong time is a day old and two days from the click's, so a backfill could bring a click of its own.
 

@@ -1,4 +1,4 @@
-# The console entered a credit twice after a third unanswered amount (open)
+# The console entered a credit twice after a third unanswered amount
 
 **Found by** the independent check of the README and users' files, made by a model, from an earlier check's lead.
 
@@ -16,8 +16,9 @@ The advertiser then had two credits of 5, and none of 7. That was so for two of 
 **Cause.** The third entry takes the first one's id, and `markSent` overwrites the amount that is kept with it. No id then has the amount 5, so the repeat takes `tries()[0]`.
 After a reload that goes by the order of local storage, and may be the second one's id.
 
-**A fix to try.** Keep every amount that was sent with an id, and look for the repeated one among them all.
+**Fix.** Each id keeps every amount that was sent with it, and a repeat looks for its own among them all.
 
-**Also misleading.** After a plain refusal, such as that of a day in the future, a reload says that the entry "got no answer" and asks for it again. The id is kept, and nothing notes that it was answered.
+**Also misleading.** After a plain refusal, such as that of a day in the future, a reload said that the entry "got no answer" and asked for it again. The id is still kept, but has no notice unless an earlier try with it got no answer.
 
-**Test.** None yet. The script is `known-issues/operator/console_credits_twice.py` in the system tests' resources. It passes with `--control`.
+**Tests.** `ConsoleMoneyTest.aRepeatFindsItsIdThoughAnotherAmountHasUsedItSince`, which forces the order of local storage, and `aRefusedEntryIsNotCalledUnanswered`. Both were seen failing without the fix.
+The check's script passed, also with `--control`, and is deleted.

@@ -1,4 +1,4 @@
-# `credits send` advised a renaming that doesn't help (open)
+# `credits send` advised a renaming that doesn't help
 
 **Found by** the independent check of the README and users' files, made by a model. It came with [naming a rejected currency's column](2027-01-10-sound-voids-refused.md).
 
@@ -7,6 +7,6 @@ Under the name `note` it passes. No money is wrong.
 
 **Cause.** `Upload.Sent.inItsOwnTerms` gives one advice for clicks and credits. A click's currency is taken only from a few names, but a credit's from any column except `note`.
 
-**A fix to try.** Say "call it note", which holds for both.
+**Fix.** It says to name the right currency in a column `currency`, which holds for both, and is what the API advises.
 
-**Test.** None yet. To see it, preview a file with the header `credit_id,advertiser_id,amount_micros,kind,reason,was` and the row `k,1,5,goodwill,r,EUR`.
+**Test.** `RoughSendingTest.aRejectedCurrencyIsNamedByItsColumn` expects the new words. It was not run without them. The finder followed the advice with a file of credits.

@@ -8,8 +8,10 @@
 
 **Fix.** All three reject it, unless it has `currency`. That breaks a sender which converts its costs and doesn't say so. [The decision](../decisions/a-clicks-other-currency.md) has the options and the cost.
 
-**The same mistake elsewhere.** An empty `currency` names none, but it excused a credit's other code. And the commands' advice to rename the column didn't help a credit, whose code counts under any name.
-The independent check of the latest changes for users found that. They now say to add `currency`.
+**The same mistake elsewhere.** An empty `currency` names none, but it excused a credit's other code. That is mended too.
 
 **Tests.** `StrayValueTest.aClickWhoseCostMayBeInAnotherCurrencyIsRefused` and `aSoundClicksLayoutLetsNoOtherCurrencyPass`, and `FieldMappingTest.aCurrencyUnderAnotherNameIsSentForTheClusterToJudge`. All were seen failing without the fix.
 On a real node, the API and `import` rejected the same one of five lines, and 0.4.0 none.
+
+**Still open.** Under such a name only a code counts, so `€` and `Euro` pass. To reject any other text there, as under `currency`, would also lose the sound clicks that say `$` or `US Dollar`, and `import` doesn't know the cluster's currency,
+so it can't tell which of them is foreign. That was weighed and not built. `StrayValueTest.aClickWhoseOtherCurrencyIsSpeltOutIsRefused` is expected to fail.

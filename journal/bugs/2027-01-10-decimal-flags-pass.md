@@ -1,4 +1,4 @@
-# A flag that was written 1.0 or 0.0 passed for a note (open)
+# A flag that was written 1.0 or 0.0 passed for a note
 
 **Found by** the independent check of the README and users' files, made by a model, from an earlier check's lead. It is what [judging unknown fields by their values](2027-01-09-charge-marked-otherwise.md) left.
 
@@ -15,12 +15,14 @@ The commands exit with 0, and the API answers 200. That held in two runs, and on
 
 **Cause.** `StrayValue.word` drops the point, so the flag reads `10` or `00`, which is neither yes nor no.
 
-**A fix to try.** Take off a fraction of zeros, after a point or a comma, before the value is looked up.
+**Fix.** A 1 or 0 with only zeros after a point or comma is that flag. That first [refused sound voids](2027-01-10-score-of-zero-refuses-a-void.md).
 
 **The same mistake elsewhere.** Each was run once.
 
-- `is_fraud` of `FALSCH` or `FAUX`, as a spreadsheet in German or French writes it, and `retract` of `-1` void the click too.
-- `import` bills a row in USD whose `ccy` or `Cost Currency` is `€` or `Euro`.
-- By `--dry-run`, a `verdict_id` of `311.0` and a `source` of `88.0` are sent as they are, though such a click id is refused. They are then another void and another publisher than `311` and `88`.
+| what | now |
+|---|---|
+| `is_fraud` of `FALSCH` or `FAUX`, as a spreadsheet in German or French writes it, and `retract` of `-1` voided the click too | Those words are flags, and any other number or date under a name such as `retract` refuses a void |
+| `import` bills a row in USD whose `ccy` or `Cost Currency` is `€` or `Euro` | [Still so](2027-01-10-currency-code-billed-as-own.md) |
+| By `--dry-run`, a `verdict_id` of `311.0` and a `source` of `88.0` are sent as they are, though such a click id is refused. They are then another void and another publisher than `311` and `88` | Not changed. Both are text, and a file that 0.4.0 sent must keep its verdict ids to be retracted |
 
-**Test.** None yet. The script is `known-issues/operator/decimal_flags_pass.py` in the system tests' resources. It passes with `--control`.
+**Tests.** Cases of `StrayValueTest.whatSaysNoVoidRefusesAVoidAndNoRetraction` and `MoneyColumnsTest.aRowThatSaysItIsNoVoidIsNotVoided`, seen failing without the fix. The check's script passed, also with `--control`, and is deleted.

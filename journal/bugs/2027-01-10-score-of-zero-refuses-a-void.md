@@ -1,4 +1,4 @@
-# A sound void was refused for a score of 0.0 (open)
+# A sound void was refused for a score of 0.0
 
 **Found by** the independent check of the README and users' files, made by a model. It came with [reading flags with decimals](2027-01-10-decimal-flags-pass.md).
 
@@ -13,8 +13,11 @@
 
 **Cause.** `StrayValue.ofNumber` takes `0.0` for a flag that clears the click, but `0.97` for a note, so nothing convicts. It takes any date under `retracted` for a retraction, also one that stands for none.
 
-**A fix to try.** Let a score of over a half convict, under the names whose flags do. Take a date of 1970 or earlier for none.
+**Fix.** A score of over 0.5, or from 51 to 100, convicts under the names whose flags do. A date before 2000, or in the year 9999, is no retraction.
 
-**Also seen.** A true time under `retracted` passes if it has over 24 characters, as Python's with microseconds does. So does any under `retracted_at`. Both were so before.
+**What lost,** by reasoning. If any score convicted, `"is_fraud": false, "bot": 0.02` would void a cleared click in silence. If `0.0` were a flag only under a name with `is`, a column `fraud` from pandas would.
+So a void with a score of `0.0` and no high one is still refused, aloud.
 
-**Test.** None yet. The script is `known-issues/operator/score_of_zero_refuses_a_void.py` in the system tests' resources. It passes with `--control`, and on 0.4.0.
+**Also seen,** and left. A true time under `retracted` passes if it has over 24 characters, as Python's with microseconds does. So does any under `retracted_at`. Both were so before.
+
+**Tests.** Three cases each of `StrayValueTest.aFlagThatAcquitsPassesBesideOneThatConvicts` and `aVendorsEvidencePasses`, seen failing without the fix. The check's script passed, also with `--control`, and is deleted.
