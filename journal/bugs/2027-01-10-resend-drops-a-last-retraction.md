@@ -13,4 +13,4 @@ The row is dropped before the replays, which therefore agree. It drops a void of
 
 **Not tried.** Dropping the void with its retraction, or listing the id.
 
-**The script** is [later_rows_meet_a_new_stamp.py](../../system-tests/src/test/resources/known-issues/resend/later_rows_meet_a_new_stamp.py), ads 4 and 5. There is no `@KnownIssue` test.
+**The script** is [later_rows_meet_a_new_stamp.py](../../system-tests/src/test/resources/known-issues/resend/later_rows_meet_a_new_stamp.py), ads 4 and 5. `ResentRowsTest.aRetractionInTheLastWriteIsNotTakenForAMissFromBeforeItsVoid` is expected to fail.

@@ -19,4 +19,4 @@ The third is stored as a backfill, which only a near attempt repeats, so its hor
 
 **Not tried.** A row that carries its first stamp for dedupe and waiting. [The repeat of a listed retry](2027-01-10-repeat-of-a-listed-retry.md) needs much the same.
 
-**The script** is [later_rows_meet_a_new_stamp.py](../../system-tests/src/test/resources/known-issues/resend/later_rows_meet_a_new_stamp.py), ads 1 to 3. There is no `@KnownIssue` test.
+**The script** is [later_rows_meet_a_new_stamp.py](../../system-tests/src/test/resources/known-issues/resend/later_rows_meet_a_new_stamp.py), ads 1 to 3. `ResentRowsTest.aResentClicksHorizonEndsWhenItWouldHave` has the first case, and is expected to fail.

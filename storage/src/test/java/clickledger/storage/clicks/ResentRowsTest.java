@@ -251,6 +251,38 @@ class ResentRowsTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "a new click after the lost one's horizon")
+    void aResentClicksHorizonEndsWhenItWouldHave() {
+        loser.store(click(at(0)));
+        winner.advanceTo(at(20));
+        assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED);
+
+        winner.advanceTo(at(30));
+
+        assertThat(winner.store(click(at(30))))
+                .as("a new click after the lost one's horizon")
+                .containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the click whose lost void was retracted")
+    void aRetractionInTheLastWriteIsNotTakenForAMissFromBeforeItsVoid() {
+        loser.store(click(at(0)));
+        loser.call(new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0)));
+        fork();
+        loser.advanceTo(at(1));
+        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(Verdict.Action.RETRACT));
+        winner.advanceTo(at(2));
+
+        rescue();
+
+        assertThat(winner.netClicks())
+                .as("the click whose lost void was retracted")
+                .isOne();
+    }
+
+    @Test
     void aClickWhoseIdHasSinceBeenBilledToAnotherAdvertiserIsListed() {
         loser.store(click(at(0)));
         winner.advanceTo(at(1));
