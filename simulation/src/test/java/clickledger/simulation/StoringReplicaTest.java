@@ -219,21 +219,18 @@ class StoringReplicaTest {
         world.scheduler().runFor(4000);
         started.clear();
 
-        long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
-        world.scheduler().runFor(40_000);
-        slow.clear();
-        world.scheduler().runFor(40_000);
-
-        assertThat(started).as("the starts of the only warm replica").doesNotContain(warm);
-        assertThat(leader().disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
+        assertABackupWaitsFor(slow, warm, started);
     }
 
     @Test
     void norWhileOneIsDownAndTheOtherStarts() {
         Set<Integer> slow = new HashSet<>();
         List<Integer> started = oneIsDownAndAnotherStarts(slow);
-        int warm = leader().node().id();
 
+        assertABackupWaitsFor(slow, leader().node().id(), started);
+    }
+
+    private void assertABackupWaitsFor(Set<Integer> slow, int warm, List<Integer> started) {
         long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
         world.scheduler().runFor(40_000);
         slow.clear();

@@ -374,7 +374,8 @@ public final class Backup {
         if (!source.await(
                 CHECKPOINT_LIMIT,
                 () -> found.addAll(offer(shard, minIndex).stream().toList()))) {
-            throw new IllegalStateException("no replica of " + shard + " has saved its checkpoint");
+            throw new IllegalStateException("no replica of " + shard + " has saved its checkpoint, while nodes "
+                    + source.nodes(shard) + " serve it");
         }
         return found.getFirst();
     }

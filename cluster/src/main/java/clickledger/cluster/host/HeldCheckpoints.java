@@ -24,7 +24,7 @@ final class HeldCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(HeldCheckpoints.class);
 
     /** Of time in which a majority serves. The others may have started past the entry, and the log must not grow without end. */
-    private static final long PATIENCE_MS = 600_000;
+    static final long PATIENCE_MS = 600_000;
 
     /** While a backup, a copy or a full disk waits. It outlasts a restart of the other replica, or a short cut. */
     private static final long SHORT_PATIENCE_MS = 20_000;
@@ -121,7 +121,7 @@ final class HeldCheckpoints {
     }
 
     private boolean isComing(ReplicaReport other) {
-        return other.warming() || (!other.serving() && !other.failing() && !holdsUpAStart);
+        return !other.failing() && (other.warming() || (!other.serving() && !holdsUpAStart));
     }
 
     private CompletableFuture<Done> storeNewestDue() {

@@ -84,6 +84,7 @@ final class ReplicaKeeper implements FileSource.Holder {
 
     private volatile @Nullable MemberWatch watch;
     private volatile @Nullable ReplicaInstance instance;
+    private volatile long servedMs;
     private volatile boolean inTransit;
     private volatile boolean isDisowned;
     private volatile @Nullable String haltReason;
@@ -107,6 +108,7 @@ final class ReplicaKeeper implements FileSource.Holder {
         this.factory = factory;
         this.spread = spread;
         loop = services.loop();
+        servedMs = services.nowMs();
         folder = new ShardFolder(services.machine().data(), shard);
         files = new FileSet(folder, services.files().offload());
         forks = new ForkWatch(services, winner -> on(new Event.Forked(winner)));
@@ -229,7 +231,8 @@ final class ReplicaKeeper implements FileSource.Holder {
         if (report.serving()) {
             inTransit = false;
             failuresSinceServing.set(0);
-        } else if (failuresSinceServing.get() > 1
+            servedMs = services.nowMs();
+        } else if ((failuresSinceServing.get() > 1 || services.nowMs() - servedMs >= HeldCheckpoints.PATIENCE_MS)
                 && services.peers().directory().allows(FormatGate.CHECKPOINT_FOR_START)) {
             report = report.asFailing();
         }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param serving false while it starts, catches up or is repaired
  * @param leading true once it leads and can take requests
  * @param voters the nodes that vote in its group, as far as it knows
- * @param failing whether it has failed more than once since it last served, so that nobody should wait for its start
+ * @param failing whether it has failed more than once since it last served, or has not served for ten minutes, so that nobody should wait for its start
  */
 public record ReplicaReport(
         ShardId shard,
