@@ -18,6 +18,4 @@ A lease ends after 10 minutes without renewal, and doesn't count on a low disk. 
 
 **Test.** `SlowBackupTest` copies for 16 simulated minutes while the replicas merge. With leases turned off it gives up after eight rounds.
 
-That backups fall behind on overloaded cores is a [limit of speed](../../docs/sizing.md#limits-of-speed), and has left the known issues.
-
-**Left.** Under lasting overload a backup no longer starts over, but [falls behind](../measurements/snapshot-age-at-the-peak.md). That was not traced, and has no test.
+Under lasting overload backups still [fell behind](../measurements/snapshot-age-at-the-peak.md). A trace showed that [each move of the lead ended one](2027-01-10-each-move-of-the-lead-ends-a-backup.md), which is fixed.

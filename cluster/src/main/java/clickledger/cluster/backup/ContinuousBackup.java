@@ -1,11 +1,16 @@
 package clickledger.cluster.backup;
 
 import clickledger.cluster.config.BucketUrl;
+import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
+import clickledger.core.io.Since;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.Shards;
 import java.io.IOException;
@@ -13,18 +18,24 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Backs the cluster up to {@code backup.url} while this node leads the control shard. Otherwise it looks at the newest snapshot
+ * Begins backups to {@code backup.url} while this node leads the control shard. Otherwise it looks at the newest snapshot
  * there, so every node tells its age from the bucket itself, and shows at once whether it could take over.
+ *
+ * <p>On overloaded cores the lead moves more often than a backup ends. So a node ends the one that it has begun, and the next leader
+ * waits for that. If the node doesn't answer, two run at once, and one of them fails.
  */
 public final class ContinuousBackup implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
@@ -33,50 +44,76 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Also the pause after a failure. */
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(20);
 
+    private static final long ASK_TIMEOUT_MS = 2000;
+
+    /** For how long a new leader asks a silent node. The last one has often lost the lead by a stall, and goes on after it. */
+    private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(10);
+
     /**
      * What one node knows.
      *
      * @param url null if it has no {@code backup.url}
      * @param completeThroughMs of the newest snapshot that it has seen
      * @param failure of its last backup or look
+     * @param isTaking whether it has begun a backup that it will end, whoever leads
      */
     @Format(value = "backup.report", since = 3)
     public record Report(
             @Nullable String url,
             long intervalMs,
             @Nullable Long completeThroughMs,
-            @Nullable String failure) {}
+            @Nullable String failure,
+            @Since(4) boolean isTaking) {}
 
     /** Asks a node. */
     @Format(value = "backup.read", since = 3)
     public record Read() implements Request<Report> {}
 
+    /** @param outlastsLead whether a backup goes on when the lead moves */
+    record Duty(BooleanSupplier leads, BooleanSupplier outlastsLead, Supplier<List<Integer>> otherNodes) {}
+
     private final BackupLocation location;
     private final Duration interval;
     private final int keep;
-    private final BooleanSupplier leads;
+    private final Shards shards;
+    private final Duty duty;
     private final BackupSource source;
 
     private volatile boolean closed;
+    private volatile boolean isTaking;
     private volatile @Nullable Long completeThroughMs;
     private volatile @Nullable String failure;
     private String seenSnapshot = "";
 
-    private ContinuousBackup(NodeConfig config, BucketUrl url, Shards shards, BooleanSupplier leads) {
-        location = new BackupLocation.Bucket(url);
+    ContinuousBackup(NodeConfig config, BackupLocation location, Shards shards, Duty duty) {
+        this.location = location;
         interval = config.settings().get(Setting.BACKUP_INTERVAL);
         keep = config.settings().get(Setting.BACKUP_KEEP);
-        this.leads = leads;
-        source = new NodeBackupSource(config.spec(), shards, config.nodeId(), () -> !closed && leads.getAsBoolean());
+        this.shards = shards;
+        this.duty = duty;
+        source = new NodeBackupSource(
+                config.spec(),
+                shards,
+                config.nodeId(),
+                () -> !closed && (isTaking || duty.leads().getAsBoolean()));
     }
 
-    public static AutoCloseable start(NodeConfig config, Transport transport, Shards shards, BooleanSupplier leads) {
+    public static AutoCloseable start(
+            NodeConfig config, Transport transport, Shards shards, Directory directory, BooleanSupplier leads) {
         BucketUrl url = config.settings().find(Setting.BACKUP_URL).orElse(null);
         if (url == null) {
-            transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(null, 0, null, null)));
+            transport.serve(
+                    Read.class, (_, _) -> CompletableFuture.completedFuture(new Report(null, 0, null, null, false)));
             return () -> {};
         }
-        ContinuousBackup backup = new ContinuousBackup(config, url, shards, leads);
+        Duty duty = new Duty(
+                leads,
+                () -> directory.allows(FormatGate.BACKUP_OUTLASTS_LEAD),
+                () -> directory.members().stream()
+                        .map(Member::id)
+                        .filter(node -> node != config.nodeId())
+                        .toList());
+        ContinuousBackup backup = new ContinuousBackup(config, new BackupLocation.Bucket(url), shards, duty);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(backup.report()));
         Thread.ofPlatform().name("backup").daemon().start(backup::run);
         return backup;
@@ -88,26 +125,60 @@ public final class ContinuousBackup implements AutoCloseable {
         closed = true;
     }
 
-    private Report report() {
-        return new Report(location.toString(), interval.toMillis(), completeThroughMs, failure);
+    Report report() {
+        return new Report(location.toString(), interval.toMillis(), completeThroughMs, failure, isTaking);
     }
 
-    private void run() {
+    void run() {
         long lookNs = Math.min(interval.toNanos(), LOOK_INTERVAL.toNanos());
         long backupDueNs = System.nanoTime();
         attempt(this::look);
         long lookDueNs = System.nanoTime() + lookNs;
+        Duration patience = NEW_LEADERS_PATIENCE;
         while (!closed) {
             long nowNs = System.nanoTime();
-            boolean leading = leads.getAsBoolean();
+            boolean leading = duty.leads().getAsBoolean();
+            patience = leading ? patience : NEW_LEADERS_PATIENCE;
             if (leading && nowNs - backupDueNs >= 0) {
-                backupDueNs = nowNs + (attempt(this::take) ? interval.toNanos() : lookNs);
+                backupDueNs = nowNs + (takeInTurn(patience) ? interval.toNanos() : lookNs);
+                patience = Duration.ZERO;
             } else if (!leading && nowNs - lookDueNs >= 0) {
                 attempt(this::look);
                 lookDueNs = nowNs + lookNs;
             }
             LockSupport.parkNanos(STEP.toNanos());
         }
+    }
+
+    /** It says that it is taking one before it asks, so of two nodes that begin at once, at least one hears of the other. */
+    private boolean takeInTurn(Duration patience) {
+        isTaking = duty.outlastsLead().getAsBoolean();
+        try {
+            if (!isTaking || !anotherIsTaking(patience)) {
+                return attempt(this::take);
+            }
+        } catch (CancellationException _) {
+            return false;
+        } finally {
+            isTaking = false;
+        }
+        attempt(this::look);
+        return false;
+    }
+
+    private boolean anotherIsTaking(Duration patience) {
+        List<Integer> others = duty.otherNodes().get();
+        Map<Integer, Boolean> answers = new ConcurrentHashMap<>();
+        source.await(patience, () -> {
+            Futures.each(
+                            others,
+                            node -> shards.callNode(node, new Read(), ASK_TIMEOUT_MS)
+                                    .thenAccept(report -> answers.put(node, report.isTaking()))
+                                    .exceptionally(_ -> null))
+                    .join();
+            return answers.containsValue(true) || answers.size() == others.size();
+        });
+        return answers.containsValue(true);
     }
 
     private interface Step {

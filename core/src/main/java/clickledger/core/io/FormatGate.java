@@ -126,6 +126,8 @@ public enum FormatGate {
     LEASED_FILES(4),
     /** In a bucket, the name of a file that may be pruned ends with the number of the snapshot that brought it. */
     NUMBERED_BACKUP_FILES(4),
+    /** A node ends its backup though the control shard's lead moves, and tells the next leader so. Until then it gives the backup up. */
+    BACKUP_OUTLASTS_LEAD(4),
     /** The role for backups, and the request for a node's report on them. */
     BACKUP_TO_BUCKET(3);
 

@@ -135,7 +135,7 @@ public final class Node implements AutoCloseable {
         own(SideDisks.start(config, transport, retention::absence));
         CertificateWatch.start(tls, () -> peers.clock().status().wallMs(), machine.loop(), transport, directory);
         BooleanSupplier leads = () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId();
-        own(ContinuousBackup.start(config, transport, router, leads));
+        own(ContinuousBackup.start(config, transport, router, directory, leads));
         own(OffloadService.start(
                 config,
                 offload,
