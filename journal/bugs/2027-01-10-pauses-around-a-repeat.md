@@ -25,6 +25,7 @@
 | 120 s | 1,232 s | 1,462 s |
 
 **Tests.** `BacklogTest.aSenderThatPausesBeforeARepeatAndAfterItIsNotPassed` lost clicks without the fix, and so did 1 of 40 seeds of the new `sendersThatPauseBeforeARepeatAndAfterItLoseNothing`.
+With the fix, that test and the widened one below passed 200 seeds each.
 
 Three tests demanded the old rate, which no fix can keep: a leader can't tell a sender that is unseen for 100 s from one that has ended. They now demand the new one. The fix's author changed them.
 

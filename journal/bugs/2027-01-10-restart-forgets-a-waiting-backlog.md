@@ -30,9 +30,10 @@ since machines may boot with the time of their stop and be set right later.
 `aShardWithNoLeaderDoesNotHoldUpTheFirstStep` demanded the very step that loses them. The fix's author replaced it with `aShardThatLosesItsLeaderAfterTheStartDoesNotHoldUpTheFirstStep`, which has the same limit.
 
 **On real nodes.** The script took a time that isn't pulled for a failed set-up, so it was changed to start the third node after 17 minutes either way. In one run the time stood until then.
-It rose to 17.5 h past the backlog's front 145 s after that node's start, and nothing was rejected in the next 130 s. The script is deleted.
+It rose to 17.5 h past the backlog's front 145 s after that node's start, and nothing was rejected in the next 130 s. With `--control` it stopped 17.6 h past the front, and rejected nothing. The script is deleted.
 
 The scripts of K9, K10 and K108 to K110 passed once each with this and [the slower steps](2027-01-10-pauses-around-a-repeat.md). In K9's, `import` ran out of its 10 minutes between two steps.
 Its next run called 3,450 rows too old that an earlier one had stored. All 8,640 were counted.
+K111's two passed once their connector had the settings that the sink now demands. None of these scripts was run with `--control`.
 
 **Still open.** On a `local` cluster the first click pulls at once, by design, and so passes such a backlog. `BacklogTest.onALocalClusterABacklogThatHasWaitedForAShardSinceBeforeTheStopIsNotPassed` is expected to fail.
