@@ -1,4 +1,4 @@
-# One node's full configuration disk keeps rebooted nodes from voting (open)
+# One node's full configuration disk kept rebooted nodes from voting (open for new logs)
 
 **Found by** the independent check of every promise, made by a model, in [the fix that passes marks on](2027-01-10-new-machine-never-heard-of-a-move.md).
 
@@ -21,6 +21,12 @@ In another run, one replaced disk was enough and only node 1 rebooted. The other
 `MarkFile.flush` throws at the first slot that can't be written, so `MarkFile.sync` counts no slot as synced, not even node 1's, which had its place already. Of three voters, a rebooted one needs both others.
 The fix's page lists the cost that such a node proves nobody, but not that one node can so stop the cluster.
 
-**Fixes to try.** Sync the slots that could be written, and count those. Nodes 1 and 3 should then vote. Writing empty slots ahead would cover node 2 as well.
+**Fix.** `MarkFile.sync` tries every slot, syncs, counts those that were written, and only then fails. `DiskIdentity` had flushed first, and so never got as far as either file's sync.
 
-**Test.** It has no `@KnownIssue` test. The script is `known-issues/operator/full_configuration_disk_blocks_reboots.py` in the system tests' resources.
+The finder's script demanded that all three nodes get ready, and still failed. Changed to ask nodes 1 and 3, it saw them resume, and all 300 clicks were counted, 100 of them sent before the disk had room. That was one run.
+
+**Still open.** Node 2's new logs have no slot on node 3, so node 2 waits until there is room. If both other nodes had new logs, their shards would stop. Vouching with no stored mark, as 0.4.0 did, can lose clicks.
+Empty slots that are written ahead would put this off, but a disk that stays full would use them up. That was not built.
+
+**Tests.** `PeerMarksTest.aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers` failed without the fix. `aFullDiskKnowsTheRunOfANewLog` is expected to fail.
+The script is `known-issues/operator/full_configuration_disk_blocks_reboots.py` in the system tests' resources.

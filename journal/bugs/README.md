@@ -49,6 +49,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A backup that is overtaken and then crashes leaves files in its bucket (open)](2027-01-09-overtaken-backup-leaves-files.md)
 - [After a restore, the manual left the gap's clicks in Kafka](2027-01-09-senders-not-rewound-after-a-restore.md)
 - [No backup is taken while one replica of a click shard serves (open)](2027-01-10-no-backup-beside-a-failing-click-replica.md)
+- [Each move of the control shard's lead ended the backup](2027-01-10-each-move-of-the-lead-ends-a-backup.md)
+- [A start that hangs held every backup up](2027-01-10-hung-start-holds-every-backup-up.md)
 
 ## Changing the nodes
 
@@ -201,6 +203,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Behind a TCP balancer, a busy Java client kept its connections to a cut-off node](2027-01-09-busy-client-keeps-a-cut-off-node.md)
 - [Lost history dropped credits and rules in silence, and a resend left old clicks unbilled](2027-01-09-a3-lost-history-dropped-credits-and-rules.md)
 - [After *Understood*, the console entered an unanswered credit twice](2027-01-09-understood-credits-twice.md)
+- [`credits send` advised a renaming that doesn't help](2027-01-10-credits-advised-to-rename-a-currency.md)
 
 ## Lost history and founding
 
@@ -361,10 +364,18 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A read error that passed cost a log a confirmed write](2027-01-10-read-error-drops-a-confirmed-write.md)
 - [A former leader still pulled the time past a backlog that came every 50 s](2027-01-10-former-leader-still-pulls.md)
 - [A new machine voted with the disk that a moved node had left](2027-01-10-new-machine-never-heard-of-a-move.md)
-- [A sender that pauses before a repeat and after it is passed by the time (open)](2027-01-10-pauses-around-a-repeat.md)
+- [A sender that pauses before a repeat and after it was passed by the time (open on a `local` cluster)](2027-01-10-pauses-around-a-repeat.md)
 - [The repeat of a retry that a resend has listed is billed again (open)](2027-01-10-repeat-of-a-listed-retry.md)
 - [The resend of an unchanged retry hid a later click, or listed plain rows](2027-01-10-resend-of-an-unchanged-retry.md)
 - [The runbook for a disk in doubt misread a cut link](2027-01-10-runbook-misread-a-cut-link.md)
+- [A cost beside `currency_code` was billed in the cluster's currency](2027-01-10-currency-code-billed-as-own.md)
+- [A flag that was written 1.0 or 0.0 passed for a note](2027-01-10-decimal-flags-pass.md)
+- [Failed clicks in the rows of 0.3.0 put no lead in doubt](2027-01-10-failed-varint-rows-not-counted.md)
+- [Writes that kept failing held the cluster time for good](2027-01-10-failed-writes-hold-the-time.md)
+- [One node's full configuration disk kept rebooted nodes from voting (open for new logs)](2027-01-10-full-configuration-disk-blocks-reboots.md)
+- [A resend stores a void and drops its confirmed retraction (open)](2027-01-10-resend-drops-a-last-retraction.md)
+- [A resend holds every id that has a later row, and runs out of heap (open)](2027-01-10-resend-fills-the-heap.md)
+- [A resent click or void acts on later rows from its new stamp (open)](2027-01-10-resent-rows-act-from-their-new-stamp.md)
 
 ## Seals and audits
 
@@ -432,6 +443,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The console entered a credit twice](2027-01-09-k107-console-credits-twice.md)
 - [After a credit's answer was lost, the console showed stale words](2027-01-09-console-misleads-after-a-lost-answer.md)
 - [The console let an earlier credit pass for a new one](2027-01-10-console-hides-a-refused-credit.md)
+- [The console entered a credit twice after a third unanswered amount](2027-01-10-console-credits-twice-after-a-third-amount.md)
 
 ## Tokens and certificates
 
@@ -554,4 +566,5 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [One mark that could not be read kept other rules from getting their voids back](2027-01-09-unreadable-mark-blocks-done-rules.md)
 - [The time was pulled past a backlog that waited for one shard](2027-01-10-pull-passes-a-waiting-backlog.md)
 - [Voids were refused for notes that agree with them](2027-01-10-sound-voids-refused.md)
-- [After a full stop, the first step passes a backlog that waits for one shard (open)](2027-01-10-restart-forgets-a-waiting-backlog.md)
+- [After a full stop, the first step passed a backlog that waited for one shard (open on a `local` cluster)](2027-01-10-restart-forgets-a-waiting-backlog.md)
+- [A sound void was refused for a score of 0.0](2027-01-10-score-of-zero-refuses-a-void.md)

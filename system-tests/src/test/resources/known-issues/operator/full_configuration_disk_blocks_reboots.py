@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Node 3's configuration disk is full, and node 2 has had its data disk replaced. All machines reboot, and the cluster stays down.
+"""Node 3's configuration disk is full, and node 2 has had its data disk replaced. All machines reboot, and node 2 stays unready.
 
 With --control that disk has room. Run it under `unshare -rm`, since it mounts a tmpfs."""
 import contextlib
@@ -49,7 +49,7 @@ def reboot_all(cluster: Cluster) -> str | None:
     filler.unlink()
     cluster.await_ready()
     need(cluster.counted() == 200, "clicks are lost")
-    return None if resumed else "all three nodes were up and intact, and did not resume until node 3's configuration disk had room"
+    return None if resumed else "all three nodes were up and intact, and not all got ready until node 3's configuration disk had room"
 
 
 main(check)

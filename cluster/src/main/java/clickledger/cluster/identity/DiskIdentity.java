@@ -287,12 +287,16 @@ public final class DiskIdentity {
             boolean sync = syncDue;
             syncDue = false;
             saving = ReplicaLogs.blocking(loop, () -> {
-                        peerMarks.flush();
-                        if (sync) {
-                            marks.sync();
-                            peerMarks.sync();
-                            lease.renewIfDue();
+                        if (!sync) {
+                            peerMarks.flush();
+                            return;
                         }
+                        try {
+                            peerMarks.sync();
+                        } finally {
+                            marks.sync();
+                        }
+                        lease.renewIfDue();
                     })
                     .exceptionally(failure -> warn("save the marks", failure));
         }

@@ -140,21 +140,17 @@ public final class MarkFile implements Closeable {
     }
 
     void flush() throws IOException {
-        List<Slot> unwritten;
-        synchronized (this) {
-            unwritten = slots.values().stream().filter(slot -> slot.unwritten).toList();
-        }
-        for (Slot slot : unwritten) {
-            write(slot);
-        }
+        throwAny(writeUnwritten());
     }
 
+    /** Syncs the slots that can be written before it fails for the others, such as new ones on a full disk. */
     void sync() throws IOException {
         Map<Slot, Mark> covered;
         synchronized (this) {
             covered = slots.values().stream().collect(toMap(slot -> slot, slot -> slot.note.mark()));
         }
-        flush();
+        Map<Slot, IOException> failures = writeUnwritten();
+        covered.keySet().removeAll(failures.keySet());
         if (unsynced.getAndSet(false)) {
             try {
                 file.sync();
@@ -164,6 +160,7 @@ public final class MarkFile implements Closeable {
             }
         }
         covered.forEach((slot, mark) -> slot.synced = mark);
+        throwAny(failures);
     }
 
     @Override
@@ -186,6 +183,28 @@ public final class MarkFile implements Closeable {
             return sizeBytes - SLOT_BYTES;
         }
         return freeOffsets.remove();
+    }
+
+    private Map<Slot, IOException> writeUnwritten() {
+        List<Slot> unwritten;
+        synchronized (this) {
+            unwritten = slots.values().stream().filter(slot -> slot.unwritten).toList();
+        }
+        Map<Slot, IOException> failures = new LinkedHashMap<>();
+        for (Slot slot : unwritten) {
+            try {
+                write(slot);
+            } catch (IOException e) {
+                failures.put(slot, e);
+            }
+        }
+        return failures;
+    }
+
+    private static void throwAny(Map<Slot, IOException> failures) throws IOException {
+        if (!failures.isEmpty()) {
+            throw failures.values().iterator().next();
+        }
     }
 
     /** Under the slot's lock, so that an older mark never lands after a newer one. */

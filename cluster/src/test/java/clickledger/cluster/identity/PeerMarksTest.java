@@ -4,8 +4,10 @@ import static clickledger.cluster.identity.Rig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.identity.Rig.Node;
+import clickledger.cluster.log.Mark;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.MemberId;
+import clickledger.testkit.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** How the others come to know a node's new run, and so to refuse the disks that it had before. */
@@ -33,6 +35,29 @@ class PeerMarksTest {
         c.start();
 
         assertThatCRefusesTheOldDisks();
+    }
+
+    @Test
+    void aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers() {
+        makeANewLogWhileCIsFull();
+
+        a.start().open().append();
+        rig.runFor(2500);
+
+        assertThat(a.log.isRunKnownTo(c.id)).as("the run of a log with a slot").isTrue();
+        Mark stored = IdentityFiles.marks(c.config, MarkFile.PEERS)
+                .apply(new MarkFile.Key(b.id, SHARD, b.self().incarnation()));
+        assertThat(b.log.isRunKnownTo(c.id)).isEqualTo(!stored.equals(Mark.NONE));
+        c.config.setFull(false);
+        rig.runUntil(() -> b.log.isRunKnownTo(c.id));
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the run of a new log")
+    void aFullDiskKnowsTheRunOfANewLog() {
+        makeANewLogWhileCIsFull();
+
+        assertThat(b.log.isRunKnownTo(c.id)).as("the run of a new log").isTrue();
     }
 
     @Test
@@ -99,6 +124,14 @@ class PeerMarksTest {
 
     private boolean newcomerKnowsTheVoters() {
         return a.identity.knowsTheVoters(SHARD, c.id, c.identity.syncedMarks(SHARD));
+    }
+
+    private void makeANewLogWhileCIsFull() {
+        rig.runFor(2500);
+        c.config.setFull(true);
+        b.data.empty();
+        b.start().open().append();
+        rig.runFor(2500);
     }
 
     private void runApartFromC() {
