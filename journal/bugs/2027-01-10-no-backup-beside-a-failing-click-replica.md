@@ -3,7 +3,7 @@
 **Found by** [the independent check of entry ids and large writes](../measurements/check-of-entry-ids-and-large-writes.md), made by a model.
 
 **How it showed.** One node of three was down, and another's click replica failed at every start. It still voted, so clicks were confirmed. Three backups of three failed, on 4a5edbf5 and on 0.4.0.
-The simulation shows the same, but only if the shard has rows that are in no listed archive file.
+It failed again on real nodes of 1df96aab. The simulation shows the same, but only if the shard has rows that are in no listed archive file.
 
 **Cause.** A snapshot holds only checkpoints. A click shard's checkpoint waits until its rows are in listed files, and a file is listed once a majority holds it and a second replica has checked it.
 A replica that can't start does neither.
