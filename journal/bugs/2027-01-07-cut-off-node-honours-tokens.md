@@ -1,6 +1,6 @@
 # A node that is cut off honoured revoked tokens without end (S2)
 
-**Found by** a reading of the manual against the brief, made by a model. Shown in a unit test.
+**Found by** a reading of the manual against the requirements, made by a model. Shown in a unit test.
 
 **How it showed.** A revocation lists the nodes that it did not reach. These went on honouring the token for as long as they were cut off. Such a node serves little, but with fewer replicas than nodes
 its side of the cut may hold a majority of some shard.

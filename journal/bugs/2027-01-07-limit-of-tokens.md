@@ -1,6 +1,6 @@
 # The limit of 100,000 tokens (S8)
 
-**Found by** a reading of the manual against the brief, made by a model.
+**Found by** a reading of the manual against the requirements, made by a model.
 
 **How it showed.** The network has 400,000 advertisers, and the 100,001st token was refused. At the limit no operator token could be created either, and the last one can't be revoked
 until there is another. So a leaked one worked for good.

@@ -20,5 +20,5 @@ These are simulated; neither was run on real processes.
 **The second test contradicted itself.** It demands that the click shard's log is believed, while `OLD_DISK_IS_REFUSED` forbade that log to speak to a node whose marks knew better when the machine was put back.
 It passed as long as the witness wrote its mark only after that moment, and failed when other changes moved its seed. The schedule now lifts that demand for this one log, once the starts are over. All its clicks must still be billed.
 
-**What stays.** It is a fork, so [its limits](../../docs/internals/forks.md#what-stays-lost) apply. `SimulationTest` still keeps a mark when it puts a disk back, since it demands one history.
+**What stays.** It is a fork, so [its limits](../../docs/internals/forks.md#when-history-is-lost-all-the-same) apply. `SimulationTest` still keeps a mark when it puts a disk back, since it demands one history.
 Syncing a mark before each answer would close the two seconds for the price of a second sync in every commit. The witness could still be away, so the rescue would be needed all the same.

@@ -1,6 +1,6 @@
 # A repeat withdrew the void that its first sending gave
 
-**Found by** the independent check of this round's first fixes, made by a model. Send `retract_if_found` and then a void with the same key. The first time gave `no_void`, and the
+**Found by** the independent check of earlier fixes, made by a model. Send `retract_if_found` and then a void with the same key. The first time gave `no_void`, and the
 click was void. The repeat found that void, and the click was billed. A file with a `retract` row above the `void` row did the same.
 
 **Cause.** `no_void` left no trace. The repeat has the very bytes of a first sending, so no fix can do without one: "retract if found, void" must leave another state than "void".

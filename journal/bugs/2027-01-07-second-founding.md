@@ -25,6 +25,8 @@ for its release, and names its founding if that speaks version 2. The first test
 **What no fix can reach.** A node that still runs 62b83da neither names a founding nor reads one. And the empty cluster serves until a survivor reaches it. Its machines have `init`'s folders and empty disks, and hear only
 each other: byte for byte what the first founding had. A rule that stops the one stops the other. A limit on the age of `init`'s folders would only guess, and would refuse a cluster that is installed late.
 So only something outside those machines could tell the two apart, such as an operator's command without which no cluster is founded. That changes every installation, leaves the decision to the operator who has just reused the folders, and was not tried.
-`SecondFoundingTest.anEmptyClusterThatMeetsNoSurvivorConfirmsNothing` is expected to fail.
+`SecondFoundingTest.anEmptyClusterThatMeetsNoSurvivorConfirmsNothing` was expected to fail, and passes since founding became a command.
+
+**Still open.** A copy of the admin folder from before the first `found` founds a second cluster all the same. That [has no fix](../decisions/2027-01-09-limits-with-no-fix.md), and no `@KnownIssue` test, since it gives the very inputs of a first founding.
 
 **Wrong guesses.** The commit index seemed the measure of a history, but after a restart it is only the checkpoint's. Stopping both sides would let one stray node stop the real cluster.

@@ -9,7 +9,7 @@ A shard can search only by a range of event time, so it reads every click from t
 If the burst is over the limit, `Sweep` reads them once more to void it. A pass is one piece, so the timely clicks' voids wait too.
 
 **Measured** on one node, on three cores that other work shared. It had 10 million lone clicks of six hours, and a watching rule with a limit of 5. Each request had a timely burst and a late one, and each age was tried three times.
-The delay grows by about 0.5 s for each million clicks between the two. The brief's six hours have 500 million; that size was not run.
+The delay grows by about 0.5 s for each million clicks between the two. Six hours at the design load have 500 million; that size was not run.
 
 | the late burst's age | none | 1 h | 3 h | 6 h |
 |---|---|---|---|---|
@@ -19,7 +19,7 @@ The delay grows by about 0.5 s for each million clicks between the two. The brie
 
 | option | why it doesn't do |
 |---|---|
-| Search only the minutes that have such a burst | It helps while they are few. Once a count has needed [slices](2027-01-08-limit-rule-fails-on-harmless-clicks.md), all buckets are crowded, and the brief's 1,250 late clicks a second reach all 360 minutes in each pass |
+| Search only the minutes that have such a burst | It helps while they are few. Once a count has needed [slices](2027-01-08-limit-rule-fails-on-harmless-clicks.md), all buckets are crowded, and the design load's 1,250 late clicks a second reach all 360 minutes in each pass |
 | More buckets, or exact counts | They grow with the clicks, 2 billion a day, in the heap of the control shard's leader |
 | Void timely bursts first | A rule's logged place is one position in each log, and the late clicks' voids would trail all the more |
 | An index by minute, ad and source on each click shard | It would do, but is a new stored format that every click pays for |

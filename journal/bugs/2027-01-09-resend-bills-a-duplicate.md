@@ -3,7 +3,7 @@
 **Found by** the independent check of the fixes for lost history in 0.4.1, made by a model. It compared 1,511 ids' counts before a loss with those after `set-aside resend`.
 It takes lost history, which is beyond the promises, and an id whose attempts differ in `event_time`, or lie over a day apart. The double bill came with the fix that resends old clicks as a backfill.
 
-**The promise.** "Retrying with the same click id never counts it twice" (the brief).
+**The promise.** [A retry never counts twice](../../docs/promises.md).
 
 **How it showed.** A lost history had 100 clicks that came 23 h late. Three hours later each was sent again with a fresh time, and answered `duplicate`. The resend stored 200 rows, exited with 0, and deleted the folder.
 The sealed invoices had 200 clicks. 0.4.0 bills 100 there, since the first attempts are too old for it. In the control the two times were 23 h apart, and 100 were billed.

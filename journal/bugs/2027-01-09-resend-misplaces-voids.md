@@ -4,7 +4,7 @@
 It compared 3,000 ids' counts before a loss with those after `set-aside resend`, twice. Some of each id's rows were older than the lost history. 33 and 78 ids differed, and were not listed.
 It takes lost history, which is beyond the promises, and an id whose rows span over a day.
 
-**The promise.** "Every click must be billed exactly once" (the brief). [Set-aside rows](../../docs/set-aside.md) says that a folder is deleted once all its rows have taken effect.
+**The promise.** Every click is billed exactly once. [Set-aside rows](../../docs/set-aside.md) says that a folder is deleted once all its rows have taken effect.
 It also says that a void with no time is listed if its id has a click that it may not have reached, and so is an attempt whose id the shard has within 3 days.
 
 **How it showed.** Times are in hours. History is lost from 0 on, and the resend is at 31. It printed "0 left out" and "nothing is set aside", and exited with 0. The figures are each id's, on sealed invoices.

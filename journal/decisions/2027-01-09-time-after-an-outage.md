@@ -44,7 +44,7 @@ The first five, and the hold of a day, were run through the model below.
 | A step of 17.5 h past the cluster time, and 23.5 h past the oldest hundredth | 40 of 40 pass, since the model's senders are fast. That showed a hole in the model: a sender at ten times its first speed loses clicks, and now has a test |
 | Fronts, with repeats counted as clicks | 4 of 40 stall, and all three cases of one long request |
 | Fronts, and no repeats | All pass. **Built** |
-| End any hold after 15 minutes | It was tried in an earlier round, and lost 2,597 clicks of a backlog with a rush in it. A backfill can now save them, but only if the sender kept what was rejected |
+| End any hold after 15 minutes | It was tried before, and lost 2,597 clicks of a backlog with a rush in it. A backfill can now save them, but only if the sender kept what was rejected |
 | End a hold that has gained under 30 minutes in a day | Passes the model, and a backlog that falls behind for half of each day. **Built** |
 | Store what a leap made too old as a backfill | The only way out of the conflict of 1 and 3, since it widens the 24 h to 14 days. But an `ingest` token would then bill old clicks, rules would meet backfills that nobody announced, and a backlog of billions would take the path that searches history. That is a feature, with its own checks to pass |
 

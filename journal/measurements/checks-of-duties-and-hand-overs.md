@@ -66,7 +66,7 @@ The status now decides, and `UntimelyClickTest` holds that. Each item also keeps
 | The node was paused, and took under 5 s apart from that | 55 |
 | **Answered late** | **17** |
 
-The late ones took 5.05 to 5.65 s. Each went to a node that had just started and was not yet ready, on cores that other work overloaded. That is a [known issue](../../docs/known-issues.md#without-a-test).
+The late ones took 5.05 to 5.65 s. Each went to a node that had just started and was not yet ready, on cores that other work overloaded. That is a [known issue](../../docs/known-issues.md#further-faults).
 
 ## A change of duty makes a recount start again
 
