@@ -1,0 +1,22 @@
+# A score over 0.5 voids a click that its row calls no fraud (open)
+
+**Found by** the independent check of the console, scores and currencies, made by a model. It came with [the fix for scores of zero](2027-01-10-score-of-zero-refuses-a-void.md), 9b72347e.
+
+**The promise.** `api.md`: a void is `invalid` if a field's value says that it is none, as `"is_fraud": false` does.
+
+**How it showed.** A vendor's report has a score and its own decision, whose threshold is above 0.5. The API and `void` take the cleared rows, with status 200 and exit code 0.
+
+| notes | result |
+|---|---|
+| `"is_fraud": false, "fraud": 0.62`, where both speak of one fault | Void |
+| `"is_fraud": false, "bot": 0.62`, also as CSV | Void |
+| `"human": true, "bot": 99`, on a scale whose top means human | Void |
+| The same with 0.42 or 42 | Refused |
+
+0.4.0 voids them too, since it reads no such value. By the code, the commit before 9b72347e refuses them.
+
+**Cause.** `StrayValue.ofNumber` lets a high score convict so that `0.0` beside it isn't taken for a flag. But `contradictsAVoid` lets that outweigh every partial acquittal, also `false` and `no`, which can't be scores.
+
+**A fix to try.** Let a score outweigh only a number.
+
+**Test.** `known-issues/operator/score_overrides_an_acquittal.py`: 4 of 4 cleared clicks are void, and none with `--control`.
