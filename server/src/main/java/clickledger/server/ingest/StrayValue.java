@@ -34,6 +34,10 @@ public enum StrayValue {
     PARTIAL_ACQUITTAL(""),
     /** It finds a fault with the click. */
     CONVICTION("accidental"),
+    /** A zero under a fault's bare name. It may be a flag, or one of several scores. */
+    ZERO_SCORE(""),
+    /** It outweighs a {@link #ZERO_SCORE}, but no flag: its vendor's threshold may be higher. */
+    HIGH_SCORE(""),
     /** A number under a bare {@code %} or {@code $}. */
     SHARE(""),
     CURRENCY(""),
@@ -52,8 +56,8 @@ public enum StrayValue {
     /** A column of flags that has gaps comes out of pandas as 1.0 and 0.0. */
     private static final Pattern DECIMAL_FLAG = Pattern.compile("[01][.,]0+");
 
-    /** Over the middle of a scale that ends at 1 or at 100. It convicts, since a score of 0.0 beside it looks like a flag. */
-    private static final Pattern HIGH_SCORE =
+    /** Over the middle of a scale that ends at 1 or at 100. */
+    private static final Pattern OVER_HALF =
             Pattern.compile("0[.,](50*[1-9]|[6-9])\\d*|(5[1-9]|[6-9]\\d|100)([.,]\\d+)?");
 
     /** Programs write a time that is not set as one in the year 1, 1970 or 9999. */
@@ -75,7 +79,7 @@ public enum StrayValue {
             .map(Currency::getCurrencyCode)
             .collect(toUnmodifiableSet());
     private static final Pattern COSTS_CURRENCY =
-            Pattern.compile("(cost|price|cpc|charge|billing|amount)?(iso)?(currency|curr?|ccy)(iso)?(code|cd)?");
+            Pattern.compile("(cost|cpc|charge|billing)?(iso)?(currency|curr?|ccy)(iso)?(code|cd)?");
 
     static {
         for (StrayValue meaning : values()) {
@@ -111,7 +115,7 @@ public enum StrayValue {
 
     private static StrayValue ofWord(String name, String text, String word) {
         if (!word.isEmpty() && Character.isDigit(word.charAt(0))) {
-            return ofNumber(subject(name), text.strip(), word);
+            return ofNumber(name, text.strip(), word);
         }
         if (YES.contains(word) || NO.contains(word)) {
             return ofFlag(subject(name), YES.contains(word));
@@ -126,14 +130,16 @@ public enum StrayValue {
     }
 
     /** A score, such as -1 or 1%, is no flag. But any number or date under a name such as {@code retracted} or {@code Soll} says that. */
-    private static StrayValue ofNumber(String subject, String number, String word) {
+    private static StrayValue ofNumber(String name, String number, String word) {
+        String subject = subject(name);
         if (word.equals("0")
                 || number.equals("1")
                 || DECIMAL_FLAG.matcher(number).matches()) {
-            return ofFlag(subject, word.charAt(0) == '1');
+            boolean isSet = word.charAt(0) == '1';
+            return !isSet && GUILT.contains(word(name)) ? ZERO_SCORE : ofFlag(subject, isSet);
         }
         if (namesAFault(subject)) {
-            return HIGH_SCORE.matcher(number).matches() ? CONVICTION : NOTE;
+            return OVER_HALF.matcher(number).matches() ? HIGH_SCORE : NOTE;
         }
         if (ABBREVIATIONS.contains(subject) || word.chars().noneMatch(c -> c >= '1' && c <= '9')) {
             return NOTE;
@@ -195,7 +201,7 @@ public enum StrayValue {
         return word.toString();
     }
 
-    /** A click's other currencies, such as {@code user_currency}, say nothing of its cost. */
+    /** A click's other currencies, such as {@code user_currency} or a product's {@code price_currency}, say nothing of its cost. */
     public static boolean namesCostsCurrency(String name) {
         String word = word(name);
         return (word.contains("cur") || word.contains("ccy"))
@@ -217,7 +223,8 @@ public enum StrayValue {
         return this == UNDOING
                 || this == ACQUITTAL
                 || this == SHARE
-                || (this == PARTIAL_ACQUITTAL && !said.contains(CONVICTION));
+                || (this == PARTIAL_ACQUITTAL && !said.contains(CONVICTION))
+                || (this == ZERO_SCORE && !said.contains(CONVICTION) && !said.contains(HIGH_SCORE));
     }
 
     public static String refusalOfCredit(String shownName, String text, long amountMicros) {
