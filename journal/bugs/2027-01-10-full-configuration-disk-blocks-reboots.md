@@ -22,11 +22,12 @@ In another run, one replaced disk was enough and only node 1 rebooted. The other
 The fix's page lists the cost that such a node proves nobody, but not that one node can so stop the cluster.
 
 **Fix.** `MarkFile.sync` tries every slot, syncs, counts those that were written, and only then fails. `DiskIdentity` had flushed first, and so never got as far as either file's sync.
+The same check then read that the node also stopped renewing its lease, so that a plain restart 5 minutes later counted as a reboot. It now renews it whatever else fails.
 
 The finder's script demanded that all three nodes get ready, and still failed. Changed to ask nodes 1 and 3, it saw them resume, and all 300 clicks were counted, 100 of them sent before the disk had room. That was one run.
 
 **Still open.** Node 2's new logs have no slot on node 3, so node 2 waits until there is room. If both other nodes had new logs, their shards would stop. Vouching with no stored mark, as 0.4.0 did, can lose clicks.
 Empty slots that are written ahead would put this off, but a disk that stays full would use them up. That was not built.
 
-**Tests.** `PeerMarksTest.aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers` failed without the fix. `aFullDiskKnowsTheRunOfANewLog` is expected to fail.
+**Tests.** `PeerMarksTest.aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers` and `BootMarksTest.timeThatANodeRunsWithoutSavingItsMarksIsNoStop` failed without their fixes. `aFullDiskKnowsTheRunOfANewLog` is expected to fail.
 The script is `known-issues/operator/full_configuration_disk_blocks_reboots.py` in the system tests' resources.

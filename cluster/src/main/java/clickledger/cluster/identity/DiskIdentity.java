@@ -18,6 +18,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -291,12 +292,11 @@ public final class DiskIdentity {
                             peerMarks.flush();
                             return;
                         }
-                        try {
+                        // Each of the three is saved though another can't be.
+                        try (Closeable _ = lease::renewIfDue;
+                                Closeable _ = marks::sync) {
                             peerMarks.sync();
-                        } finally {
-                            marks.sync();
                         }
-                        lease.renewIfDue();
                     })
                     .exceptionally(failure -> warn("save the marks", failure));
         }

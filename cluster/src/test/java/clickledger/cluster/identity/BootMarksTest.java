@@ -106,6 +106,19 @@ class BootMarksTest {
     }
 
     @Test
+    void timeThatANodeRunsWithoutSavingItsMarksIsNoStop() {
+        b.config.setPassingErrorRate(1);
+        rig.c.append();
+        rig.uptimeMs += 5 * 60_000;
+        rig.runFor(2500);
+        b.config.setPassingErrorRate(0);
+
+        b.start().restart();
+
+        assertThat(b.log.isProven()).isTrue();
+    }
+
+    @Test
     void marksOfAReleaseThatKeptNoLeaseProveNothing() throws IOException {
         b.boot.delete("lease");
         b.restart();
