@@ -1,4 +1,4 @@
-# The manual's way to add a currency in Kafka rejects every click, or hides another currency (open)
+# The manual's way to add a currency in Kafka rejected every click, or hid another currency
 
 **Found by** the independent check of the console, scores and currencies, made by a model. It came with f6576990.
 
@@ -18,6 +18,6 @@
 
 **Also,** by reading: the changelog says to send missed clicks again within 14 days. After 24 h that takes `backfill`, which it doesn't name.
 
-**A fix to try.** Have the producer add the field, or name the converter and the overwriting.
+**Fix,** in 721f80dd. The manual has the producer add the field, and warns of `InsertField`. The changelog names the backfill.
 
-**Test.** None.
+**Test.** None, since only the manual changed.

@@ -1,4 +1,4 @@
-# A sound click is rejected for the currency of its product's price (open)
+# A sound click was rejected for the currency of its product's price
 
 **Found by** the independent check of the console, scores and currencies, made by a model. It came with f6576990, which rejects a click whose cost's currency has another name.
 
@@ -11,6 +11,6 @@ A log shipper gets 200 and goes on. `ClicksRejected` fires only above 1% of all 
 
 **Cause.** `StrayValue.COSTS_CURRENCY` takes the prefixes `price` and `amount` for the cost's, also where the click has a `price` or `amount` of its own.
 
-**A fix to try.** Drop those prefixes, or drop each where its field is there. The first bills a cost whose only currency is `price_currency` as 0.4.0 does.
+**Fix,** in 721f80dd. Both prefixes are dropped. So a cost whose only currency is under `price_currency` is billed in the cluster's, as in 0.4.0. A credit with such a field is still refused, by its name.
 
-**Test.** `known-issues/operator/products_currency_rejects_a_click.py`: 3 of 3 clicks are not billed. All are with `--control`, and on 0.4.0.
+**Tests.** Two cases of `StrayValueTest.aClicksOtherFieldsPass`. The check's script lost 3 of 3 clicks, and none with a price in USD or on 0.4.0. It passed with the fix, and is deleted.

@@ -1,4 +1,4 @@
-# A score over 0.5 voids a click that its row calls no fraud (open)
+# A score over 0.5 voided a click that its row called no fraud
 
 **Found by** the independent check of the console, scores and currencies, made by a model. It came with [the fix for scores of zero](2027-01-10-score-of-zero-refuses-a-void.md), 9b72347e.
 
@@ -17,6 +17,8 @@
 
 **Cause.** `StrayValue.ofNumber` lets a high score convict so that `0.0` beside it isn't taken for a flag. But `contradictsAVoid` lets that outweigh every partial acquittal, also `false` and `no`, which can't be scores.
 
-**A fix to try.** Let a score outweigh only a number.
+**Fix,** in 721f80dd. A high score outweighs only a zero under a fault's bare name, such as `"ivt": 0.0`, which may be a score too.
 
-**Test.** `known-issues/operator/score_overrides_an_acquittal.py`: 4 of 4 cleared clicks are void, and none with `--control`.
+**What is left.** `"fraud": 0, "bot": 0.62` still voids, as the manual says. `"fraud": 0.97, "ivt": false` is refused, aloud.
+
+**Tests.** Four cases in `StrayValueTest`. The check's script voided 4 of 4 cleared clicks, and none with low scores. It passed with the fix, and is deleted.
