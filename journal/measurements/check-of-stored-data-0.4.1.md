@@ -3,7 +3,7 @@
 An independent check, made by a model in 75 minutes. It followed [Upgrading](../../docs/upgrading.md) on unchanged nodes of 08dd31eb, and in the runs marked * of 1df96aab.
 They were processes on loopback, with MinIO for the buckets. Up to six clusters shared four cores of a busy machine, so nothing here measures speed. Each run was made once.
 
-It found no lost data and no wrong figure, and one misleading line: [`upgrade status` promises a way back](../bugs/2027-01-10-status-promises-a-way-back.md) that 0.2.0 and format version 1 lack.
+It found no lost data and no wrong figure, and one misleading line: [`upgrade status` promised a way back](../bugs/2027-01-10-status-promises-a-way-back.md) that 0.2.0 and format version 1 lack. That is fixed.
 
 ## What was sent and compared
 
@@ -47,7 +47,7 @@ Four runs reported a rule that had stopped. That was the check's error: of the r
 | Both releases took turns on one `feed` file and one backup folder | Each entry once, and 0.4.1 restored the folder |
 | Cursors of the ledger, ads, counts, raw clicks and periods, and from 0.4.0 of credits and spend, crossed each change of release and the finish | The same pages, and exact spend |
 | After the finish, an old release restored a folder of 0.4.1 | 0.4.0 gave exact totals, and 0.3.0 refused by name |
-| A cluster that 0.4.0 had restored went forth before its gap was accepted, and then back and forth* | 25,533 clicks were exact, with no mend |
+| A cluster that 0.4.0 had restored went forth before its gap was accepted, and then back and forth* | 25,533 clicks were exact, with no mend. Its backups from before and after the finish restored |
 | With a real clock and `state.dir`, 0.4.0's generator sent 10,000 attempts a second for 8 minutes, which covered the way forth and back* | 4.8 million attempts, no difference and no mend. The longest gap was 1.4 s, and the slowest confirmation took 7.1 s |
 
 ## Not run
