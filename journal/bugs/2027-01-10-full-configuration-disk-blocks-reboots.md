@@ -29,5 +29,6 @@ The finder's script demanded that all three nodes get ready, and still failed. C
 **Still open.** Node 2's new logs have no slot on node 3, so node 2 waits until there is room. If both other nodes had new logs, their shards would stop. Vouching with no stored mark, as 0.4.0 did, can lose clicks.
 Empty slots that are written ahead would put this off, but a disk that stays full would use them up. That was not built.
 
-**Tests.** `PeerMarksTest.aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers` and `BootMarksTest.timeThatANodeRunsWithoutSavingItsMarksIsNoStop` failed without their fixes. `aFullDiskKnowsTheRunOfANewLog` is expected to fail.
+**Tests.** `PeerMarksTest.aFullDiskKnowsTheRunsThatItCanStoreAndNoOthers` and `BootMarksTest.timeThatANodeRunsWithoutSavingItsMarksIsNoStop` failed without their fixes.
+The second at first passed without its fix, since the lease was renewed once more before a mark came that could not be saved. `aFullDiskKnowsTheRunOfANewLog` is expected to fail.
 The script is `known-issues/operator/full_configuration_disk_blocks_reboots.py` in the system tests' resources.

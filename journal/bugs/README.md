@@ -376,6 +376,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend stores a void and drops its confirmed retraction (open)](2027-01-10-resend-drops-a-last-retraction.md)
 - [A resend holds every id that has a later row, and runs out of heap (open)](2027-01-10-resend-fills-the-heap.md)
 - [A resent click or void acts on later rows from its new stamp (open)](2027-01-10-resent-rows-act-from-their-new-stamp.md)
+- [The manual's way to add a currency in Kafka rejected every click, or hid another currency](2027-01-10-insert-field-advice-fails.md)
+- [A sound click was rejected for the currency of its product's price](2027-01-10-products-currency-rejects-a-click.md)
+- [A score over 0.5 voided a click that its row called no fraud](2027-01-10-score-overrides-an-acquittal.md)
 
 ## Seals and audits
 

@@ -109,6 +109,7 @@ class BootMarksTest {
     void timeThatANodeRunsWithoutSavingItsMarksIsNoStop() {
         b.config.setPassingErrorRate(1);
         rig.c.append();
+        rig.runFor(2500);
         rig.uptimeMs += 5 * 60_000;
         rig.runFor(2500);
         b.config.setPassingErrorRate(0);
