@@ -12,4 +12,4 @@ does drop the write's future. The loss itself was not run.
 **What remains.** With only that refusal, an Avro topic could never get past one `too_old` click. So `clickledger.allow.skipped.records=true` accepts the risk by name, and such a connector can still lose a record.
 Two ways to close that were not built. A gap in the offsets proves nothing, since transactions and compaction leave gaps too. Reading Connect's count of skipped records over JMX would stop the task at every bad record, and rests on the worker's metrics being on.
 
-**Test.** `ClickLedgerSinkTaskTest.aWrongSettingIsNamedAndTheTokenIsNot`, and `RealKafkaTest` on a real worker.
+**Test.** `ClickLedgerSinkTaskTest.aWrongSettingIsNamedAndTheTokenIsNot`, and `RealKafkaTest` on a real worker. What remains has no `@KnownIssue` test: the loss is inside Connect, and has never been run.

@@ -20,7 +20,7 @@ repeat, and one for its next request. A pause of the node itself begins them ane
 | Two minutes on a `local` cluster too | Built first. The script of K111 then missed its 180 s, with 4,215 of 4,800 clicks counted. `local` now waits one |
 | Heartbeats carry each leader's bound, and the lowest counts | Not built. It misses a shard with no leader, and one node's few stragglers would hold all |
 
-**Cost.** After a stop of over 17.5 h, each change of a click shard's leader and each failed write delays the next step by two minutes. A shard that stays down, or changes its leader more often, holds up all live clicks until `clock --confirm`.
+**Cost.** After a stop of over 17.5 h, each change of a click shard's leader and each failed write delays the next step by two minutes. A shard that stays down, or changes its leader more often, holds up all live clicks until `clock --confirm`, or [for a day](2027-01-10-failed-writes-hold-the-time.md).
 A heartbeat has one more field. On the click path, each call to a leader tests whether it failed. That was not timed.
 
 **Tests,** in `BacklogTest`, whose model now moves and drops leads. With every view taken as whole, all 5 cases of `aBacklogThatWaitsForAShardWithNoLeaderIsNotPassed` lost clicks, both of `aNodeThatLosesItsLeadWhileASenderPausesDoesNotPassIt`,
@@ -31,3 +31,4 @@ and 34 of 40 seeds of `leadsThatMoveOrLapseAtAnyMomentCostNoClick`. `aShardWithN
 That was one run, with no control. The first case was not run to its end.
 
 **What remains.** One of those seeds found [another loss](2027-01-10-pauses-around-a-repeat.md), with no fault. Before `upgrade finish`, only the node whose write failed knows of it.
+`BacklogTest.norIsOneThatAShardRefusesBeforeTheUpgradeIsFinished` is expected to fail. Its model has no format gate: it only leaves the refusals untold.

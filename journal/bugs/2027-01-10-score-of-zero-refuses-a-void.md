@@ -18,6 +18,6 @@
 **What lost,** by reasoning. If any score convicted, `"is_fraud": false, "bot": 0.02` would void a cleared click in silence. If `0.0` were a flag only under a name with `is`, a column `fraud` from pandas would.
 So a void with a score of `0.0` and no high one is still refused, aloud.
 
-**Also seen,** and left. A true time under `retracted` passes if it has over 24 characters, as Python's with microseconds does. So does any under `retracted_at`. Both were so before.
+**Also seen,** and left: [a time of retraction can pass](2027-01-10-time-of-retraction-passes.md).
 
 **Tests.** Three cases each of `StrayValueTest.aFlagThatAcquitsPassesBesideOneThatConvicts` and `aVendorsEvidencePasses`, seen failing without the fix. The check's script passed, also with `--control`, and is deleted.

@@ -2,7 +2,7 @@
 
 A model that wrote none of these tests read each one's diff from 483bcf3a to 0594ce58. Where a stated rule had replaced the old behaviour, it asked whether the test demands exactly that rule.
 
-**Eight were weaker, and are mended. The product passed each mended test.** One eased check, the wait for a snapshot, hides a fault that is still there.
+**Eight were weaker, and are mended. The product passed each mended test.** One eased check, the wait for a snapshot, hid a fault that was still there.
 
 ## Verdicts
 
@@ -38,6 +38,19 @@ A model that wrote none of these tests read each one's diff from 483bcf3a to 059
 | `CreditLedgerTest` | Stricter. Format 3 still refuses the repeat, and format 4 must reverse it | |
 | The independent check's wait of 180 s for a snapshot (12b4d9b5) | **Weaker, and not mended.** That rig is not in the repository. `SlowBackupTest` shows that a slow backup ends, but no test bounds a snapshot's age under load | Measured below, with no wait |
 
+## Later changes
+
+Another model, which wrote none of these, read them at ff6f3e49.
+
+| test | verdict | what was done |
+|---|---|---|
+| `FormatOneTest` | As strict. The removed lines are now `ofFormatOne`, with the same seed, roster and three nodes. No assertion changed | |
+| `LostSealTest` | As strict. The removed lines are now `withLosersOf`, with the same disks and shards | |
+| `UnreadableHistoryTest` | As strict. The removed lines are now `cutAWriteShort`, with the same waits and times. Its new expected failure still demands the list's "nothing need be lost" | |
+| `LastRelease`, now `Release` | As strict. It builds 0.3.0 from the same commit, and skips only where it did, in a copy without the history. Its users keep 0.3.0 and their seeds. `RollingUpgradeTest` leaves out two refusals from 0.4.0 alone, which has those features | |
+| `StoringReplicaTest`, in 22a209f8 and 1df96aab | As strict. Two equal copies of the steps and assertions became one method | |
+| `ConsoleMoneyTest`, in place of the script for [a hidden refusal](../bugs/2027-01-10-console-hides-a-refused-credit.md) | **Weaker.** It never pressed *Understood* before the second entry, and its entries differed only in the ad. Its two tests of the checksum passed with one of only the amount and the ad | `norForOneThatDiffersInAnyOtherFieldOnceItsNoticeIsUnderstood` presses it, and varies the kind, each reason and the day. All four cases failed with that checksum, and passed five times with the product's |
+
 ## The newest snapshot's age, with no wait
 
 Three nodes, MinIO and `load --rate 100000` shared three cores for 150 s, with `backup.interval=10s` and no fault. The metric was read every 2 s.
@@ -50,7 +63,7 @@ Other work ran on the same cores, most of it in the first pair.
 | The load kept its rate | 9a30332f | 16 ms | 9 | 57 s | 10 s |
 | | 0.4.0 | 85 ms | 9 | 39 s | 15 s |
 
-So the leases have not ended the [known issue](../../docs/known-issues.md): on overloaded cores, no snapshot may appear for minutes. The cause was not traced.
+So the leases had not ended the fault: on overloaded cores, no snapshot appeared for minutes. [A cause was found and fixed later](../bugs/2027-01-10-each-move-of-the-lead-ends-a-backup.md).
 The greatest age was higher than 0.4.0's in both pairs. Two pairs on shared cores can't show whether that is chance.
 
 ## A moved replica's cold files (K35)

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
@@ -130,6 +132,24 @@ class ConsoleMoneyTest {
         enter(67, "80");
         browser.seesInCard("New entry", "Entered:", "advertiser 67, for ad 2");
         assertThat(microsOf(67)).containsExactly(80_000_000L, 80_000_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"71, kind, pricing", "72, reason, another", "73, public_reason, shown", "74, day, 2027-01-05"})
+    void norForOneThatDiffersInAnyOtherFieldOnceItsNoticeIsUnderstood(long advertiser, String field, String value) {
+        fillIn(advertiser, "80");
+        Object held = confirmAndHold();
+        browser.reload();
+        browser.seesInCard("New entry", "advertiser " + advertiser + " got no answer");
+        browser.click("Understood");
+        change("/v1/credits", held);
+        browser.script("document.getElementsByName(arguments[0])[0].value = arguments[1]", field, value);
+        fillIn(advertiser, "80");
+        confirmAndHold();
+        browser.reload();
+
+        browser.seesInCard("New entry", "was not entered, because", "advertiser " + advertiser);
+        assertThat(microsOf(advertiser)).containsExactly(80_000_000L);
     }
 
     @Test

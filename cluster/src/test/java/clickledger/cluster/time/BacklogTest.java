@@ -188,6 +188,19 @@ class BacklogTest {
         finish(sender);
     }
 
+    /** The shard keeps its leader, and no heartbeat of format version 3 tells the other leader of its refusals. */
+    @Test
+    @KnownIssue(failsWith = "lost clicks")
+    void norIsOneThatAShardRefusesBeforeTheUpgradeIsFinished() {
+        Sender sender = holdTheTime(false, 2 * SECOND, 0);
+
+        leaders[1] = NOBODY;
+        runBeside(sender, 10 * MINUTE);
+        leaders[1] = 2;
+
+        finish(sender);
+    }
+
     /** It has seen live clicks until just before the backlog's next request. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -306,6 +319,18 @@ class BacklogTest {
         assertThat(clocks.errorsMs()).allMatch(ms -> ms < -DAY);
 
         clocks.run(HOUR + 30 * MINUTE, fail);
+        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the time is held back")
+    void withNoBacklogTheyHoldLiveClicksForUnderAnHour() {
+        stop(false, 3 * DAY);
+        clocks.run(HOUR, () -> {
+            clocks.lacksALeader = clocks.trueMs % MINUTE < 2 * SECOND;
+            sendLive(SECOND);
+        });
+
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 

@@ -308,6 +308,14 @@ class StrayValueTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "why a withdrawn finding voids no click")
+    void aVoidWithATimeOfRetractionIsRefused() {
+        assertThat(faultOfVerdict("void", "'retracted_at':'2027-01-05T08:00:00Z'"))
+                .as("why a withdrawn finding voids no click")
+                .isNotNull();
+    }
+
+    @Test
     void aConvictionSpeaksOnlyForItsOwnItem() {
         String lines = "{%1$s,'action':'void','fraud':true}\n{%1$s,'action':'void','ivt':false}\n".formatted(VERDICT);
         ParsedBatch<?> batch = new ParsedBatch<>(new VerdictReader("vendor"), ShardMap.initial(1, 1), 0);
