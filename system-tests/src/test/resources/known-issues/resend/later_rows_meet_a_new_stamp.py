@@ -1,7 +1,7 @@
 """Plain lost rows are resent, and nothing is listed. Later rows then count otherwise than with no loss. --control loses nothing.
 
 Ad 1: an id is used again after 30 h. Ad 2: a click comes 29 h after a void that found none. Ad 3: a first retry has a fresh time.
-Ad 4: a retraction is in the log's last write, and one with its key had missed before the void. Ad 5 is the same with no miss.
+Ads 4 and 5 are billed rightly. Each has a retraction in the log's last write, and for ad 4 one with its key had missed before the void.
 """
 import sys
 

@@ -51,6 +51,9 @@ public final class IdResend implements IdHistory.Seeker {
     private final String clickId;
     private final NavigableMap<Integer, StampedRow> lost = new TreeMap<>();
 
+    /** The places of the lost rows that are listed whatever becomes of the others. */
+    private final Set<Integer> doubtful = new HashSet<>();
+
     /** The shard's valid attempts and verdicts, by position. */
     private final NavigableMap<Long, StampedRow> kept = new TreeMap<>();
 
@@ -83,6 +86,10 @@ public final class IdResend implements IdHistory.Seeker {
     void addLost(int place, StampedRow row) {
         lost.put(place, row);
         reachBackFor(row);
+    }
+
+    void addDoubtful(int place) {
+        doubtful.add(place);
     }
 
     /** Call it before the sweep, since a verdict may need older attempts. */
@@ -141,10 +148,16 @@ public final class IdResend implements IdHistory.Seeker {
         return StampedRow.of(stored.attempt(), stored.stampMs());
     }
 
-    /** It first tries the verdicts as they were, so that their sender's repeats are still duplicates. */
     Plan plan(long nowMs, boolean mayBackfill) {
-        Plan none = new Plan(new TreeMap<>(), lost.keySet());
-        if (hasTooMany) {
+        Plan plan = replay(nowMs, mayBackfill);
+        plan.listed().addAll(doubtful);
+        return plan;
+    }
+
+    /** It first tries the verdicts as they were, so that their sender's repeats are still duplicates. */
+    private Plan replay(long nowMs, boolean mayBackfill) {
+        Plan none = new Plan(new TreeMap<>(), new HashSet<>(lost.keySet()));
+        if (hasTooMany || lost.isEmpty()) {
             return none;
         }
         IdOutcome whole =

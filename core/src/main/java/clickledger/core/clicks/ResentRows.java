@@ -5,7 +5,6 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.clicks.verdicts.VerdictStory;
-import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
@@ -43,7 +42,7 @@ final class ResentRows {
     CompletableFuture<Stored> store(List<ResendStories.Row> rows) {
         return context.readBarrier()
                 .thenCompose(_ -> {
-                    List<IdResend> ids = byId(rows);
+                    List<IdResend> ids = byId(rows, new MissedVoids(machine.verdictOutlook()));
                     Function<String, VerdictStory> stories = machine.verdictStories();
                     return searches.run(Query.CLUSTER, history -> withVerdicts(ids, stories, history));
                 })
@@ -68,28 +67,18 @@ final class ResentRows {
                         "this node needs a newer release to send these rows; upgrade it, and resend"));
     }
 
-    private List<IdResend> byId(List<ResendStories.Row> rows) {
-        Verdicts.Outlook stored = machine.verdictOutlook();
+    private static List<IdResend> byId(List<ResendStories.Row> rows, MissedVoids missed) {
         Map<String, IdResend> ids = new LinkedHashMap<>();
         for (int place = 0; place < rows.size(); place++) {
-            ResendStories.Row row = rows.get(place);
-            if (!isUndone(row, stored)) {
-                ids.computeIfAbsent(row.lost().clickId(), IdResend::new).addLost(place, row.lost());
+            StampedRow row = rows.get(place).lost();
+            MissedVoids.Fate fate = missed.fateOf(rows.get(place));
+            if (fate == MissedVoids.Fate.REPLAYED) {
+                ids.computeIfAbsent(row.clickId(), IdResend::new).addLost(place, row);
+            } else if (fate == MissedVoids.Fate.LISTED) {
+                ids.computeIfAbsent(row.clickId(), IdResend::new).addDoubtful(place);
             }
         }
         return List.copyOf(ids.values());
-    }
-
-    /**
-     * Whether a retraction that could not find it has undone it. A miss has the stamp of the entry before it. So it may seem the earlier, but
-     * then the void was never committed. A retraction that was never committed may be the first try of the very one that missed.
-     */
-    private static boolean isUndone(ResendStories.Row row, Verdicts.Outlook stored) {
-        Verdict verdict = row.lost().verdict();
-        return verdict != null
-                && (verdict.action() == Verdict.Action.VOID || !row.committed())
-                && stored.of(verdict.clickId())
-                        .hasMissedAfter(verdict, row.committed() ? row.lost().stampMs() : Long.MIN_VALUE);
     }
 
     private static List<IdResend> withVerdicts(

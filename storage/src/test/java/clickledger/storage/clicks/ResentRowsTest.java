@@ -83,6 +83,50 @@ class ResentRowsTest {
         assertThat(winner.netClicks()).isEqualTo(missIsLater ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLastRetractionIsStoredThoughOneHadMissedBeforeItsVoid(boolean voidIsLost) {
+        loseWhatFollowsAMiss();
+        loser.store(verdict(Verdict.Action.VOID));
+        if (!voidIsLost) {
+            winner.store(verdict(Verdict.Action.VOID));
+            sharedEntries = loser.log.size();
+        }
+        loser.store(verdict(Verdict.Action.RETRACT));
+
+        assertThat(rescue()).last().isEqualTo(ItemStatus.ACCEPTED);
+        assertThat(rescue()).containsOnly(ItemStatus.DUPLICATE);
+        assertThat(winner.netClicks()).isOne();
+    }
+
+    /** The miss might be a later one, with the stamp of an older entry. */
+    @Test
+    void aLastVoidIsListedIfAMissSeemsEarlier() {
+        loseWhatFollowsAMiss();
+        loser.store(verdict(Verdict.Action.VOID));
+
+        assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isOne();
+
+        winner.store(verdict(Verdict.Action.VOID));
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE);
+    }
+
+    @Test
+    void aLastRetractionWhoseRepeatHasMissedWithdrawsNoLaterVoid() {
+        StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        loser.store(click(at(0)));
+        fork();
+        loser.store(verdict(Verdict.Action.VOID));
+        loser.call(undo);
+        winner.advanceTo(at(1));
+        winner.call(undo);
+        winner.store(verdict(Verdict.Action.VOID));
+
+        assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isZero();
+    }
+
     @Test
     void aVoidWithNoTimeKeepsItsClickThoughTheIdHasAnother() {
         confirmAVoidWithNoTimeInTheLoser();
@@ -230,6 +274,29 @@ class ResentRowsTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "the clicks after the void's wait")
+    void aResentVoidsWaitEndsWhenItWouldHave() {
+        loser.store(verdict(Verdict.Action.VOID));
+        winner.advanceTo(at(20));
+        rescue();
+        winner.advanceTo(at(30));
+        winner.store(click(at(30)));
+
+        assertThat(winner.netClicks()).as("the clicks after the void's wait").isOne();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the first retry")
+    void aClickThatIsResentAsABackfillKeepsItsHorizon() {
+        loser.store(click(at(-20)));
+        winner.advanceTo(at(20));
+        rescue();
+        winner.advanceTo(at(21));
+
+        assertThat(winner.store(click(at(21)))).as("the first retry").containsExactly(ItemStatus.DUPLICATE);
+    }
+
+    @Test
     void aRetryWhoseRepeatCouldBeBilledIsListed() {
         loseARetryAt(20, click(at(20)));
         winner.advanceTo(at(26));
@@ -265,7 +332,6 @@ class ResentRowsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the click whose lost void was retracted")
     void aRetractionInTheLastWriteIsNotTakenForAMissFromBeforeItsVoid() {
         loser.store(click(at(0)));
         loser.call(new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0)));
@@ -355,6 +421,14 @@ class ResentRowsTest {
         fork();
         loser.advanceTo(at(hour));
         assertThat(loser.store(retry)).containsExactly(ItemStatus.DUPLICATE);
+    }
+
+    private void loseWhatFollowsAMiss() {
+        loser.store(click(at(0)));
+        loser.call(new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0)));
+        fork();
+        loser.advanceTo(at(1));
+        winner.advanceTo(at(1));
     }
 
     private void confirmAVoidWithNoTimeInTheLoser() {

@@ -1,0 +1,57 @@
+package clickledger.core.clicks;
+
+import clickledger.core.clicks.verdicts.Verdicts;
+import clickledger.core.model.Verdict;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
+/**
+ * Keeps a lost void out of a resend if a retraction could not find it, and so has undone it. A miss has the stamp of the entry before it. So it
+ * may seem earlier than a void that it followed, but then the void was never committed.
+ */
+final class MissedVoids {
+    /** Of several voids with one key, a later one has no worse a fate than an earlier one. The best comes first. */
+    enum Fate {
+        REPLAYED,
+        LISTED,
+        KNOWN
+    }
+
+    private record Key(String clickId, String verdictId) {}
+
+    private final Verdicts.Outlook stored;
+    private final Map<Key, Fate> voids = new HashMap<>();
+
+    MissedVoids(Verdicts.Outlook stored) {
+        this.stored = stored;
+    }
+
+    /** It takes each id's rows in their order. */
+    Fate fateOf(ResendStories.Row row) {
+        Verdict verdict = row.lost().verdict();
+        if (verdict == null) {
+            return Fate.REPLAYED;
+        }
+        Key key = new Key(verdict.clickId(), verdict.verdictId());
+        Verdicts.Rehearsal id = stored.of(verdict.clickId());
+        if (verdict.action() == Verdict.Action.VOID) {
+            Fate fate = voids.merge(key, ofVoid(row, verdict, id), BinaryOperator.minBy(Comparator.naturalOrder()));
+            return fate == Fate.LISTED && id.holdsKey(verdict) ? Fate.KNOWN : fate;
+        }
+        // A last write may be the first try of the very retraction that missed, but only if the void that it found is
+        // kept out.
+        if (row.committed() || voids.getOrDefault(key, Fate.REPLAYED) == Fate.REPLAYED) {
+            return Fate.REPLAYED;
+        }
+        return id.holdsRetraction(verdict) ? Fate.KNOWN : Fate.LISTED;
+    }
+
+    private static Fate ofVoid(ResendStories.Row row, Verdict verdict, Verdicts.Rehearsal id) {
+        if (id.hasMissedAfter(verdict, row.lost().stampMs())) {
+            return Fate.KNOWN;
+        }
+        return !row.committed() && id.hasMissedAfter(verdict, Long.MIN_VALUE) ? Fate.LISTED : Fate.REPLAYED;
+    }
+}
