@@ -5,6 +5,7 @@ import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -19,6 +20,7 @@ public final class SetAsideCommand {
     private static final String ROW = "%-5s %-14s %-9s %-12s %s";
     private static final Duration POLL = Duration.ofMillis(250);
     private static final int MAX_POLLS_FOR_COMPARISONS = 120;
+    private static final Duration MAX_SILENCE = Duration.ofSeconds(60);
 
     @Command(name = "list", description = "Show what each node has set aside. Exits with 1 if a node doesn't answer.")
     int list(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
@@ -32,14 +34,18 @@ public final class SetAsideCommand {
     @Command(name = "resend", description = "Store those rows again. Exits with 1 if anything is left.")
     int resend(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException, InterruptedException {
         try (ClickLedgerClient client = cluster.client().open()) {
-            var _ = awaitQuiet(client);
+            var _ = awaitQuiet(client, client.get(PATH));
             JsonNode begun = client.postRepeatable(PATH + "/resend", Map.of());
-            JsonNode view = awaitQuiet(client);
+            JsonNode view = awaitQuiet(client, begun);
             output.report(view, ended -> {
                 output.line(
                         "stored %d rows again; %d were known, %d too old to bill, %d left out",
                         sum(ended, "stored"), sum(ended, "known"), sum(ended, "too_old"), sum(ended, "left_out"));
                 print(ended, output);
+                if (!allAnswered(begun) || !allAnswered(ended)) {
+                    output.line(
+                            "these numbers may lack a node that did not answer, and its resend may go on; repeat the command");
+                }
             });
             return allAnswered(begun) && allAnswered(view) && allChecked(view) && isEmpty(view) ? 0 : 1;
         }
@@ -69,16 +75,33 @@ public final class SetAsideCommand {
         }
     }
 
-    /** Waits for every resend to end, and for a while for nodes that are comparing what they have dropped. */
-    private static JsonNode awaitQuiet(ClickLedgerClient client) throws InterruptedException {
+    /** Waits for every resend to end, and for a while for nodes that are comparing what they have dropped, or have fallen silent. */
+    private static JsonNode awaitQuiet(ClickLedgerClient client, JsonNode first) throws InterruptedException {
+        Map<Integer, Long> heardNs = new HashMap<>();
+        var _ = awaitsSilentNode(first, heardNs);
         for (int polls = 0; ; Thread.sleep(POLL)) {
             JsonNode view = client.get(PATH);
-            boolean isResending =
-                    reports(view).anyMatch(report -> report.get("resending").booleanValue());
-            if (!isResending && (allChecked(view) || ++polls > MAX_POLLS_FOR_COMPARISONS)) {
+            boolean mayBeResending = awaitsSilentNode(view, heardNs)
+                    || reports(view).anyMatch(report -> report.get("resending").booleanValue());
+            if (!mayBeResending && (allChecked(view) || ++polls > MAX_POLLS_FOR_COMPARISONS)) {
                 return view;
             }
         }
+    }
+
+    /** It notes when each node last answered. One that never did is not awaited. */
+    private static boolean awaitsSilentNode(JsonNode view, Map<Integer, Long> heardNs) {
+        long nowNs = System.nanoTime();
+        boolean awaits = false;
+        for (JsonNode node : view.get("nodes")) {
+            int id = node.get("id").intValue();
+            if (node.hasNonNull("report")) {
+                heardNs.put(id, nowNs);
+            } else {
+                awaits |= heardNs.containsKey(id) && nowNs - heardNs.get(id) < MAX_SILENCE.toNanos();
+            }
+        }
+        return awaits;
     }
 
     private static boolean allChecked(JsonNode view) {
