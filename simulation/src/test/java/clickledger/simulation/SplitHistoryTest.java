@@ -2,15 +2,22 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.aside.DroppedRows;
 import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.verdicts.StampedRow;
+import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
+import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.storage.archive.ParquetArchive;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +39,11 @@ class SplitHistoryTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aRetryInTheLogIsListedAndNoSecondClickHoweverOftenItIsSent(long seed) {
-        SetAsideOperator operator = loseAClickAndItsRetry(seed);
+        SetAsideOperator operator = loseAClickAnd(seed, () -> {
+            retryMs = time.nowMs();
+            assertThat(store(retryMs)).isEqualTo(ItemStatus.DUPLICATE);
+        });
+        assertApartFromTheClick(operator, row -> isAttemptOf(retryMs, row));
 
         for (int resends = 0; resends < 2; resends++) {
             long leftOut = operator.resend().leftOut();
@@ -42,7 +53,45 @@ class SplitHistoryTest {
         }
     }
 
-    private SetAsideOperator loseAClickAndItsRetry(long seed) {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aVoidInTheLogGetsItsClickAndBothFoldersAreDeleted(long seed) {
+        Verdict untimed = new Verdict("v", ID, Verdict.Action.VOID, null, null, "ann");
+        SetAsideOperator operator =
+                loseAClickAnd(seed, () -> inspector.ask(SHARD, new StoreVerdicts(List.of(untimed))));
+        assertApartFromTheClick(operator, row -> untimed.equals(row.verdict()));
+
+        operator.resendAll();
+
+        assertThat(inspector
+                        .ask(SHARD, new ChangeReads.ReadChanges(ID, clickMs))
+                        .changes())
+                .as("the click and its void")
+                .hasSize(2);
+        assertThat(schedule.world().nodes())
+                .flatMap(node -> node.dataDisk().paths(SHARD + "/log\\.aside/.+"))
+                .isEmpty();
+    }
+
+    private void assertApartFromTheClick(SetAsideOperator operator, Predicate<StampedRow> isLaterRow) {
+        DroppedRows reader = new DroppedRows(Product.clicks(0, new ParquetArchive()));
+        List<List<StampedRow>> folders = operator.listByNode().entrySet().stream()
+                .flatMap(listed -> listed.getValue().stream()
+                        .filter(item -> item.shard().equals(SHARD.toString()))
+                        .map(item -> reader.of(listed.getKey().dataDisk(), SHARD, item.id())))
+                .toList();
+        Predicate<List<StampedRow>> hasClick = rows -> rows.stream().anyMatch(row -> isAttemptOf(clickMs, row));
+        Predicate<List<StampedRow>> hasLaterRow = rows -> rows.stream().anyMatch(isLaterRow);
+
+        assertThat(folders).anyMatch(hasClick).anyMatch(hasLaterRow).noneMatch(hasClick.and(hasLaterRow));
+    }
+
+    private static boolean isAttemptOf(long timeMs, StampedRow row) {
+        Attempt attempt = row.attempt();
+        return attempt != null && attempt.clickId().equals(ID) && attempt.eventTimeMs() == timeMs;
+    }
+
+    private SetAsideOperator loseAClickAnd(long seed, Runnable laterRow) {
         schedule = new ForkSchedule(seed);
         inspector = new Inspector(schedule.world());
         time = new Timekeeper(schedule.world());
@@ -57,8 +106,7 @@ class SplitHistoryTest {
                 inspector.ask(SHARD, new SaveCheckpoint());
                 skip(1);
             }
-            retryMs = time.nowMs();
-            assertThat(store(retryMs)).isEqualTo(ItemStatus.DUPLICATE);
+            laterRow.run();
             fillTheLog();
             skip(0);
         });
