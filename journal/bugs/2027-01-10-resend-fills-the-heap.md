@@ -1,4 +1,4 @@
-# A resend holds every id that has a later row, and runs out of heap (open)
+# A resend held every id that had a later row, and ran out of heap
 
 **Found by** the [independent check of the last resend](../measurements/check-of-the-last-resend.md), made by a model. It came with [the resend by replay](../decisions/resend-by-replay.md).
 
@@ -14,9 +14,15 @@
 
 On 256m the node held 230m at one point and was called slow, but did not end in the three minutes that it was given.
 
-**The cause.** `LostStories.open` keeps an id's rows until its last row is read, and has no bound. By the code, a later void holds its click in the same way, and so does a rule's, though that is never sent.
+**The cause.** `LostStories.open` kept an id's rows until its last row was read, and had no bound. By the code, a later void holds its click in the same way, and so does a rule's, though that is never sent.
 Ids that share a bit are held to the end too, about 3% of all. At an estimated 300 bytes an id, the default 4 GB would hold 13 million ids, or the shared bits of 400 million plain rows, for all of a node's shards together.
 
-**Not tried.** A bound on the held bytes, with a further reading for each slice of the ids that didn't fit, or a spill to disk. A larger `memory.heap` should get round it.
+**The fix.** The held rows of all of a node's shards may take an eighth of the heap, by that estimate. When they outgrow it, `LostStories` halves its range of hashes and forgets the upper half's ids, for which the spans are read again.
+A range remembers at which span it was put off, so that the stories that had been sent by then are neither sent nor counted twice. A history that fits is read twice, as before.
 
-**The script** is [resend_fills_the_heap.py](../../system-tests/src/test/resources/known-issues/resend/resend_fills_the_heap.py). There is no `@KnownIssue` test.
+**What it costs.** One more reading for each range, so beyond the bound the time of reading grows with the square of the held rows. A spill to disk would avoid that, but needs room and files to clean up. It was not built.
+One id is still held whole, however many scattered rows it has. The notes of 2 bytes a row are outside the bound.
+
+**The tests** are `LostStoriesTest.idsThatOutgrowTheMemoryAreNotHeld` and `furtherReadingsGiveTheSameStoriesOnce`. Both failed with the bound taken out.
+
+**On three nodes,** the finder's script counted all 700,000 clicks on 192m, and its control all 1,400,000. Each ran once. It is `resend_fills_the_heap.py` in fa9a70bc.

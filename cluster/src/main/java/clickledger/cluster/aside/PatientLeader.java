@@ -18,6 +18,8 @@ final class PatientLeader implements OrphanScanner.Leader {
     /** It doubles while no answer comes, since a search for rows that are hours old can take minutes. */
     private static final long FIRST_TIMEOUT_MS = 2000;
 
+    private static final long WRITE_PATIENCE_MS = 60_000;
+
     private final NodeLoop loop;
     private final Shards shards;
     private final ShardId shard;
@@ -33,9 +35,18 @@ final class PatientLeader implements OrphanScanner.Leader {
 
     @Override
     public <R> CompletableFuture<R> ask(Request<R> request) {
+        return ask(request, 0);
+    }
+
+    /** It waits longer for a leader that has the request, since a repeat would call known what the first try has stored. */
+    <R> CompletableFuture<R> write(Request<R> request) {
+        return ask(request, WRITE_PATIENCE_MS);
+    }
+
+    private <R> CompletableFuture<R> ask(Request<R> request, long patienceMs) {
         CompletableFuture<R> answer = new CompletableFuture<>();
         awaited = answer;
-        tryToAsk(request, answer, 1, FIRST_TIMEOUT_MS);
+        tryToAsk(request, answer, 1, FIRST_TIMEOUT_MS, patienceMs);
         return answer;
     }
 
@@ -48,19 +59,20 @@ final class PatientLeader implements OrphanScanner.Leader {
         awaited.completeExceptionally(new Refusal(Refusal.Code.UNAVAILABLE, "the node is stopping"));
     }
 
-    private <R> void tryToAsk(Request<R> request, CompletableFuture<R> answer, int tries, long timeoutMs) {
+    private <R> void tryToAsk(
+            Request<R> request, CompletableFuture<R> answer, int tries, long timeoutMs, long patienceMs) {
         if (isClosed()) {
             giveUp();
             return;
         }
-        Futures.whenDone(loop.adopt(shards.callLeader(shard, request, timeoutMs)), (value, failure) -> {
+        Futures.whenDone(loop.adopt(shards.callLeader(shard, request, timeoutMs, patienceMs)), (value, failure) -> {
             if (failure == null) {
                 answer.complete(value);
             } else if (tries == MAX_TRIES) {
                 answer.completeExceptionally(Refusal.of(failure));
             } else {
                 long nextTimeoutMs = Refusal.of(failure).code() == Refusal.Code.UNKNOWN ? 2 * timeoutMs : timeoutMs;
-                loop.schedule(PAUSE_MS, () -> tryToAsk(request, answer, tries + 1, nextTimeoutMs));
+                loop.schedule(PAUSE_MS, () -> tryToAsk(request, answer, tries + 1, nextTimeoutMs, patienceMs));
             }
         });
     }

@@ -40,6 +40,9 @@ public final class Quarantine {
         long historyLostAtMs();
     }
 
+    /** All shards' resends share one such part. */
+    private static final int HEAP_PARTS_FOR_RESENDS = 8;
+
     private final Machine machine;
     private final Shards shards;
     private final Directory directory;
@@ -107,8 +110,7 @@ public final class Quarantine {
         transport.serve(SetAside.Read.class, (_, _) -> CompletableFuture.supplyAsync(this::report, loop));
         transport.serve(
                 SetAside.Resend.class,
-                (_, _) -> CompletableFuture.runAsync(() -> byShard.values().forEach(ShardQuarantine::resend), loop)
-                        .thenApplyAsync(_ -> report(), loop));
+                (_, _) -> CompletableFuture.runAsync(this::resend, loop).thenApplyAsync(_ -> report(), loop));
         transport.serve(
                 SetAside.Discard.class,
                 (_, discard) -> Steps.done()
@@ -122,6 +124,11 @@ public final class Quarantine {
     public CompletableFuture<?> close() {
         closed.complete(Done.DONE);
         return Futures.each(List.copyOf(byShard.values()), ShardQuarantine::close);
+    }
+
+    private void resend() {
+        long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_PARTS_FOR_RESENDS;
+        byShard.values().forEach(shard -> shard.resend(memoryBytes / byShard.size()));
     }
 
     private SetAside.Report report() {

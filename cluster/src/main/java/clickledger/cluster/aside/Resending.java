@@ -23,7 +23,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Sends what a shard lacks of some dropped histories, as if they were one. A replica may leave one history in several folders, none of which
@@ -32,14 +32,18 @@ import java.util.function.Supplier;
 final class Resending {
     private static final Resent LEFT_OUT = new Resent(0, 0, 0, 1);
 
+    /** A span that the first reading could read, and what it noted. */
+    private record Noted(Lost span, BitSet continued) {}
+
     private final NodeLoop loop;
     private final OrphanScanner.Leader leader;
     private final List<Lost> spans;
     private final LostStories stories;
     private final DoubtfulRows doubtful = new DoubtfulRows();
     private Resent resent = Resent.NONE;
+    private boolean hasSentOthers;
 
-    Resending(NodeLoop loop, OrphanScanner.Leader leader, Collection<MissingRows> histories) {
+    Resending(NodeLoop loop, OrphanScanner.Leader leader, Collection<MissingRows> histories, long memoryBytes) {
         this.loop = loop;
         this.leader = leader;
         // In this order a row's copies in other folders follow soon, so that its id is not held for long.
@@ -47,7 +51,7 @@ final class Resending {
                 .flatMap(MissingRows::lost)
                 .sorted(Comparator.comparingLong(Lost::firstPosition))
                 .toList();
-        stories = new LostStories(spans.stream().mapToLong(Lost::rows).sum());
+        stories = new LostStories(spans.stream().mapToLong(Lost::rows).sum(), memoryBytes);
     }
 
     /** What {@link #run} has done so far. */
@@ -61,18 +65,29 @@ final class Resending {
 
     /** An id's attempts and verdicts go in one request, since the shard judges them together. Other requests go in their order. */
     CompletableFuture<?> run() {
-        Deque<Supplier<CompletableFuture<?>>> sendings = new ArrayDeque<>();
+        Deque<Noted> noted = new ArrayDeque<>();
         return Steps.drain(
                         new ArrayDeque<>(spans.reversed()),
                         span -> span.owner()
                                 .read(() ->
                                         stories.continued(rowsOf(span.requests().read())))
                                 .thenAccept(continued ->
-                                        continued.ifPresent(places -> sendings.addFirst(() -> send(span, places)))))
-                .thenCompose(_ -> Steps.drain(sendings, Supplier::get))
+                                        continued.ifPresent(places -> noted.addFirst(new Noted(span, places)))))
+                .thenCompose(_ -> Steps.repeat(stories::needsReading, () -> readAndSend(List.copyOf(noted))))
+                .thenRun(() -> resent = resent.plus(new Resent(0, stories.needlessRows(), 0, 0)));
+    }
+
+    private CompletableFuture<?> readAndSend(List<Noted> noted) {
+        return Steps.drain(
+                        new ArrayDeque<>(
+                                IntStream.range(0, noted.size()).boxed().toList()),
+                        number -> send(
+                                number,
+                                noted.get(number).span(),
+                                noted.get(number).continued()))
                 .thenCompose(_ -> loop.blocking(stories::rest))
                 .thenCompose(rest -> {
-                    resent = resent.plus(new Resent(0, stories.needlessRows(), 0, 0));
+                    hasSentOthers = true;
                     return send(rest);
                 });
     }
@@ -83,12 +98,12 @@ final class Resending {
                 .toList();
     }
 
-    private CompletableFuture<?> send(Lost span, BitSet continued) {
+    private CompletableFuture<?> send(int number, Lost span, BitSet continued) {
         record Read(List<Request<?>> requests, LostStories.Lot complete) {}
         return span.owner()
                 .read(() -> {
                     List<Request<?>> requests = span.requests().read();
-                    return new Read(requests, stories.add(rowsOf(requests), continued));
+                    return new Read(requests, stories.add(number, rowsOf(requests), continued));
                 })
                 .thenCompose(read -> read.isEmpty()
                         ? Steps.done()
@@ -98,7 +113,7 @@ final class Resending {
     }
 
     private CompletableFuture<?> sendOther(Request<?> request) {
-        if (request instanceof RescuedAttempts || request instanceof RescuedVerdicts) {
+        if (hasSentOthers || request instanceof RescuedAttempts || request instanceof RescuedVerdicts) {
             return Steps.done();
         }
         return leader.ask(request).thenAccept(answer -> {

@@ -159,11 +159,13 @@ final class ShardQuarantine {
         return withCases(all -> forEach(all, this::check));
     }
 
-    void resend() {
+    /** @param memoryBytes for the rows of the ids that it has yet to read to their end */
+    void resend(long memoryBytes) {
         if (!isResending()) {
             resent = Resent.NONE;
-            resending = withCases(
-                    all -> shard.equals(ShardId.CONTROL) ? forEach(all, each -> resend(List.of(each))) : resend(all));
+            resending = withCases(all -> shard.equals(ShardId.CONTROL)
+                    ? forEach(all, each -> resend(List.of(each), memoryBytes))
+                    : resend(all, memoryBytes));
         }
     }
 
@@ -228,7 +230,7 @@ final class ShardQuarantine {
     }
 
     /** It sends nothing if the shard can't be asked about one of the folders, since each may explain the others' rows. */
-    private CompletableFuture<Done> resend(List<Case> group) {
+    private CompletableFuture<Done> resend(List<Case> group, long memoryBytes) {
         Map<Case, MissingRows> found = new LinkedHashMap<>();
         return Steps.drain(
                         new ArrayDeque<>(group),
@@ -239,7 +241,7 @@ final class ShardQuarantine {
                                         : notSent(each, Refusal.of(failure).getMessage())
                                                 .thenRun(() -> {})))
                 .thenCompose(_ -> {
-                    Resending sending = new Resending(loop, leader, found.values());
+                    Resending sending = new Resending(loop, leader::write, found.values(), memoryBytes);
                     return sending.run()
                             .whenComplete((_, _) -> resent = resent.plus(sending.resent()))
                             .thenCompose(_ -> forEach(group, each -> noteWhatIsLeft(each, found.get(each), sending)));
