@@ -2,7 +2,7 @@
 
 **Found by** the [independent check of the last resend](../measurements/check-of-the-last-resend.md), made by a model, as the one wrong count among 4,000 random ids. It takes lost history.
 
-**The promise.** "Every click must be billed exactly once" (the brief). [Set-aside rows](../../docs/set-aside.md) says that a folder is deleted once all its rows have taken effect.
+**The promise.** Every click is billed exactly once. [Set-aside rows](../../docs/set-aside.md) says that a folder is deleted once all its rows have taken effect.
 
 **How it showed.** A `retract_if_found` finds no void. In the history that is then lost, a void with its key is confirmed, and then its retraction, which is the log's last write.
 The resend stores the void, calls the retraction known, deletes the folder and exits with 0. The click is never billed.

@@ -2,7 +2,7 @@
 
 **Found by** the [independent check of the last resend](../measurements/check-of-the-last-resend.md), made by a model. It takes lost history, which is beyond the promises.
 
-**The promise.** "Every click must be billed exactly once" (the brief). [Set-aside rows](../../docs/set-aside.md) says that an id's rows are stored only if they count as they did.
+**The promise.** Every click is billed exactly once. [Set-aside rows](../../docs/set-aside.md) says that an id's rows are stored only if they count as they did.
 
 **How it showed.** Times are in hours. Each id has one lost row, and no retry. The resend is at 20. It lists nothing, deletes the folder and exits with 0.
 
