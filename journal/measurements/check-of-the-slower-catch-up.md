@@ -15,8 +15,8 @@ Each ran once, beside live clicks. One click in twenty of each backlog came up t
 | One node, restored from a snapshot | 2 h | After 898 s |
 | `local up`, three nodes, a backlog | 40 h | After 183 s |
 | Two new nodes and one of 0.4.0, a backlog. The third was upgraded amid the catch-up, and then came `upgrade finish` | 40 h | After 1,261 s |
-| One node, a backlog | 13 days | A step about every 135 s. Ended by the tester after seven |
-| Three nodes and two backlogs, one of which paused 49 s before and after each repeat. A node and a shard were added, one node drained and another killed | 3 days | Ended by the tester after 28 minutes, with over half of the lag made up |
+| One node, a backlog | 13 days | A step about every 135 s. Ended by the check after seven |
+| Three nodes and two backlogs, one of which paused 49 s before and after each repeat. A node and a shard were added, one node drained and another killed | 3 days | Ended by the check after 28 minutes, with over half of the lag made up |
 
 Two waits are longer than the manual's "2 minutes for each 17.5 h". Both follow from its rules, which the change left alone.
 
