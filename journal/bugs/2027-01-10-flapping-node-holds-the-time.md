@@ -19,7 +19,20 @@ Each ran once. While the node hung now and then, no sender saw a failed write. `
 **Cause.** A node that has started pulls only after two minutes in which no click shard changed its leader. `LeaderSpread` gives the node a lead back some 15 s after each fault, so each fault changes a leader twice.
 Its doubling wait did not stop that in 14 hangs. Before the fix, the first step of 17.5 h needed no such two minutes.
 
-**A fix to try.** Once an upgrade is finished, every node hears of a failed write. So another shard's change of leader need only count if a write failed, or if the shard had no leader for longer than a write waits.
-Or `LeaderSpread` could give no lead back while the time lags. Neither was built.
+**Why it stays open.** The check proposed that another shard's change of leader count only if a write failed, since every node hears of that once an upgrade is finished.
+But only the node that took the request tells of its failure, and only while it answers heartbeats. If that node hangs or dies, as this one does, the change of leader is the only sign that a sender waits.
+The other leaders may be offered the repeated request, but a click counts once, so that shows them no backlog. A delay that an operator can end is better than that loss.
+
+| option | result |
+|---|---|
+| `LeadWatch` compares only the node's own leads. A failed write or a shard with no leader still counts | Built, in one line, and run in the model alone. It ended the wait, and passed the 182 cases that `BacklogTest` had. But a sender that tries every 50 s, and loses two requests with a leader, had its next 100 clicks rejected |
+| The same, and a short time with no leader doesn't count either | Not built. It believes more than the first, and so loses the same clicks |
+| Either, for the first step alone | Not built. It takes a second kind of view. By the code, the same two requests would then lose a backlog from before the stop |
+| `LeaderSpread` gives no lead back while the time lags | Not built, and the one to try next, since it leaves the rule alone. It ties the placing of leads to the clock, and leaves them uneven for a whole catch-up. There was no time for a check on real nodes |
+
+`status` now says that changes of leader can delay the pull by a day. The manual's list of waits and the runbook say so too.
+
+**Tests,** in `BacklogTest`. `aLeadThatKeepsMovingDoesNotHoldUpTheFirstStep` is expected to fail, and passed with the first option. `aBacklogWhoseRequestsDieWithALeaderIsNotPassed` failed with that option, and passes without it.
+`aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost` shows the day's limit, where one node keeps its lead. The script was not run again, since the rule is unchanged.
 
 **Script.** `system-tests/src/test/resources/known-issues/operator/flapping_node_holds_the_time.py`.

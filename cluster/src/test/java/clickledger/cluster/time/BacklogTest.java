@@ -36,6 +36,9 @@ class BacklogTest {
     /** Who leads each of the two shards, or {@link #NOBODY}. */
     private final int[] leaders = {1, 2};
 
+    /** A leader that answers no clicks, though the others know of no failure. */
+    private int silent = NOBODY;
+
     /** Has one request under way. One click in twenty came up to 6 h late. */
     private final class Sender {
         private final long endMs = clocks.trueMs;
@@ -228,6 +231,47 @@ class BacklogTest {
         lead(1, 2);
 
         finish(sender);
+    }
+
+    /** The node that took the request is gone before it can tell of a failed write. Only the change of leader shows it. */
+    @Test
+    void aBacklogWhoseRequestsDieWithALeaderIsNotPassed() {
+        Sender sender = holdTheTime(false, 50 * SECOND, 50 * SECOND);
+        for (int successor : new int[] {3, 2}) {
+            runBeside(sender, sender.nextTryMs - clocks.trueMs - ROUND_MS);
+            silent = leaders[1];
+            runBeside(sender, 4 * SECOND);
+            assertThat(sender.waits()).isTrue();
+            silent = NOBODY;
+            lead(1, successor);
+        }
+
+        finish(sender);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the time is held back")
+    void aLeadThatKeepsMovingDoesNotHoldUpTheFirstStep() {
+        stop(false, HOUR);
+        runWhileALeadMoves(20 * MINUTE);
+        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
+    }
+
+    @Test
+    void aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost() {
+        stop(false, HOUR);
+        runWhileALeadMoves(DAY + 30 * MINUTE);
+        assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
+    }
+
+    /** Node 2 hangs now and then, and is handed its lead back. No write fails. */
+    private void runWhileALeadMoves(long forMs) {
+        for (long endMs = clocks.trueMs + forMs; clocks.trueMs < endMs; ) {
+            clocks.run(MINUTE, () -> sendLive(SECOND));
+            lead(1, 3);
+            clocks.run(30 * SECOND, () -> sendLive(SECOND));
+            lead(1, 2);
+        }
     }
 
     /** A shard lacks a leader for one request, whose repeat is all that comes in the next minute and a half. */
@@ -435,7 +479,7 @@ class BacklogTest {
     }
 
     private List<Answer> offerTo(int node, long[] timesMs) {
-        return node == NOBODY
+        return node == NOBODY || node == silent
                 ? Collections.nCopies(timesMs.length, Answer.RETRY)
                 : clocks.box(node).offer(timesMs);
     }

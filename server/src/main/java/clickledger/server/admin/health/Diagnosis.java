@@ -248,7 +248,9 @@ final class Diagnosis {
         boolean behind = clock.lagMs() > 0;
         return "the cluster time is " + inWords(Math.abs(clock.lagMs())) + (behind ? " behind" : " ahead of")
                 + " the machines' clocks; if they are right, "
-                + (behind && clock.pulls() ? "wait for clicks to pull it forward, or " : "")
+                + (behind && clock.pulls()
+                        ? "wait for clicks to pull it forward (failed writes or changes of leader can delay that by a day), or "
+                        : "")
                 + "run: clickledger clock --confirm TIME";
     }
 
