@@ -36,3 +36,4 @@ The other leaders may be offered the repeated request, but a click counts once, 
 `aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost` shows the day's limit, where one node keeps its lead. The script was not run again, since the rule is unchanged.
 
 **Script.** `system-tests/src/test/resources/known-issues/operator/flapping_node_holds_the_time.py`.
+In its one run, with a hang in every 68 s, the bug did not show. The guess is that the doubling wait then keeps the leads away. It now has the 93 s of the run above, and was not run with them.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a stop of an hour, one node of three hangs for 8 s in every 68, and live clicks still get `retry` after 15 minutes.
+"""After a stop of an hour, one node of three hangs for 8 s in every 93, and live clicks still get `retry` after 15 minutes.
 
 With --control it doesn't hang. It needs libfaketime, and takes 17 minutes."""
 import glob
@@ -12,7 +12,7 @@ from lib import CONTROL, ENV, Cluster, main, need, say, until
 
 def hang_now_and_then(cluster: Cluster) -> None:
     while True:
-        time.sleep(60)
+        time.sleep(85)
         cluster.running[3].send_signal(signal.SIGSTOP)
         time.sleep(8)
         cluster.running[3].send_signal(signal.SIGCONT)
