@@ -25,7 +25,7 @@ The fix's last snapshot was restored, and all 3,980 clicks from before its time 
 
 The overloaded run was repeated with the fix. The lead moved eight times, all four backups ended, after 27 to 56 s, and the greatest age was 84 s. But the cores had less other work, and confirmed 49 million attempts against 7.5, so the ages don't compare.
 
-**Cost.** While a node is down, a new leader's first backup begins 10 s later. A drained or slow node ends its backup, where another used to take over.
+**Cost.** While a node is down, a new leader's first backup begins 10 s later. A drained or slow node ends its backup, and the leader waits six turns of at most 20 s for that. At first it waited without limit.
 
 **Left.** Nothing bounds one backup's time. In the first run a node's threads waited for a core about twelve times as long as they ran. That is a [limit of speed](../../docs/sizing.md#limits-of-speed).
 The run that reached 351 s was not traced, so it may have had either cause.

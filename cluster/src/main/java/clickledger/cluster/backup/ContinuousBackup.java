@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * there, so every node tells its age from the bucket itself, and shows at once whether it could take over.
  *
  * <p>On overloaded cores the lead moves more often than a backup ends. So a node ends the one that it has begun, and the next leader
- * waits for that. If the node doesn't answer, two run at once, and one of them fails.
+ * waits for that. If the node doesn't answer or takes too long, two run at once, and one of them fails.
  */
 public final class ContinuousBackup implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
@@ -48,6 +48,9 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** For how long a new leader asks a silent node. The last one has often lost the lead by a stall, and goes on after it. */
     private static final Duration NEW_LEADERS_PATIENCE = Duration.ofSeconds(10);
+
+    /** A former leader may be slow for a reason of its own, such as its link to the bucket. */
+    private static final int MOST_TURNS_WAITED = 6;
 
     /**
      * What one node knows.
@@ -69,8 +72,15 @@ public final class ContinuousBackup implements AutoCloseable {
     @Format(value = "backup.read", since = 3)
     public record Read() implements Request<Report> {}
 
-    /** @param outlastsLead whether a backup goes on when the lead moves */
-    record Duty(BooleanSupplier leads, BooleanSupplier outlastsLead, Supplier<List<Integer>> otherNodes) {}
+    /**
+     * @param outlastsLead whether a backup goes on when the lead moves
+     * @param mostTurnsWaited for another node's backup, while no snapshot comes of it
+     */
+    record Duty(
+            BooleanSupplier leads,
+            BooleanSupplier outlastsLead,
+            Supplier<List<Integer>> otherNodes,
+            int mostTurnsWaited) {}
 
     private final BackupLocation location;
     private final Duration interval;
@@ -84,6 +94,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private volatile @Nullable Long completeThroughMs;
     private volatile @Nullable String failure;
     private String seenSnapshot = "";
+    private int turnsWaited;
 
     ContinuousBackup(NodeConfig config, BackupLocation location, Shards shards, Duty duty) {
         this.location = location;
@@ -112,7 +123,8 @@ public final class ContinuousBackup implements AutoCloseable {
                 () -> directory.members().stream()
                         .map(Member::id)
                         .filter(node -> node != config.nodeId())
-                        .toList());
+                        .toList(),
+                MOST_TURNS_WAITED);
         ContinuousBackup backup = new ContinuousBackup(config, new BackupLocation.Bucket(url), shards, duty);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(backup.report()));
         Thread.ofPlatform().name("backup").daemon().start(backup::run);
@@ -154,7 +166,8 @@ public final class ContinuousBackup implements AutoCloseable {
     private boolean takeInTurn(Duration patience) {
         isTaking = duty.outlastsLead().getAsBoolean();
         try {
-            if (!isTaking || !anotherIsTaking(patience)) {
+            turnsWaited = isTaking && anotherIsTaking(patience) ? turnsWaited + 1 : 0;
+            if (turnsWaited == 0 || turnsWaited > duty.mostTurnsWaited()) {
                 return attempt(this::take);
             }
         } catch (CancellationException _) {
@@ -228,6 +241,7 @@ public final class ContinuousBackup implements AutoCloseable {
             }
             completeThroughMs = snapshot.completeThroughMs();
             seenSnapshot = snapshots.getLast();
+            turnsWaited = 0;
         }
         return Optional.empty();
     }

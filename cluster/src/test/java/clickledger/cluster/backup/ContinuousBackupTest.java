@@ -45,6 +45,7 @@ class ContinuousBackupTest {
 
     private volatile int leader = 1;
     private volatile boolean upgradeIsFinished = true;
+    private int mostTurnsWaited = Integer.MAX_VALUE;
     private TakingNode first;
     private TakingNode second;
 
@@ -77,6 +78,17 @@ class ContinuousBackupTest {
         moveTheLeadAmidABackup();
 
         await().until(() -> second.backups.get() > 0);
+    }
+
+    @Test
+    void norForLongIfItsBackupDoesNotEnd() {
+        mostTurnsWaited = 2;
+        moveTheLeadAmidABackup();
+
+        await().until(() -> second.backups.get() > 0 || second.questions.get() > 10);
+        assertThat(second.backups).hasValue(1);
+        assertThat(second.questions).hasValueGreaterThan(2);
+        assertThat(first.backup.report().isTaking()).isTrue();
     }
 
     @Test
@@ -124,7 +136,8 @@ class ContinuousBackupTest {
                     new NodeConfig(folder, CLUSTER, settings),
                     new BackupLocation.Local(folder.resolve("of-" + id)),
                     shards,
-                    new ContinuousBackup.Duty(() -> leader == id, () -> upgradeIsFinished, () -> List.of(3 - id)));
+                    new ContinuousBackup.Duty(
+                            () -> leader == id, () -> upgradeIsFinished, () -> List.of(3 - id), mostTurnsWaited));
             nodes.put(id, this);
             thread = Thread.ofPlatform().start(backup::run);
         }
