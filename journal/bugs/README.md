@@ -373,12 +373,16 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Failed clicks in the rows of 0.3.0 put no lead in doubt](2027-01-10-failed-varint-rows-not-counted.md)
 - [Writes that kept failing held the cluster time for good](2027-01-10-failed-writes-hold-the-time.md)
 - [One node's full configuration disk kept rebooted nodes from voting (open for new logs)](2027-01-10-full-configuration-disk-blocks-reboots.md)
-- [A resend stores a void and drops its confirmed retraction (open)](2027-01-10-resend-drops-a-last-retraction.md)
-- [A resend holds every id that has a later row, and runs out of heap (open)](2027-01-10-resend-fills-the-heap.md)
+- [A resend stored a void and dropped its confirmed retraction](2027-01-10-resend-drops-a-last-retraction.md)
+- [A resend held every id that had a later row, and ran out of heap](2027-01-10-resend-fills-the-heap.md)
 - [A resent click or void acts on later rows from its new stamp (open)](2027-01-10-resent-rows-act-from-their-new-stamp.md)
 - [The manual's way to add a currency in Kafka rejected every click, or hid another currency](2027-01-10-insert-field-advice-fails.md)
 - [A sound click was rejected for the currency of its product's price](2027-01-10-products-currency-rejects-a-click.md)
 - [A score over 0.5 voided a click that its row called no fraud](2027-01-10-score-overrides-an-acquittal.md)
+- [One node that comes and goes keeps the time from catching up (open)](2027-01-10-flapping-node-holds-the-time.md)
+- [History is lost after a false word, with most disks, or on a resumed machine (open)](2027-01-10-history-lost-beyond-the-promises.md)
+- [A resend said "stored 0" on slow nodes](2027-01-10-resend-misreports-on-slow-nodes.md)
+- [A void with a time under `retracted_at` voided its click](2027-01-10-time-of-retraction-passes.md)
 
 ## Seals and audits
 
@@ -497,6 +501,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [`upgrade finish` answered early, and 0.3.0's `verify` refused a new export of its own seal](2027-01-09-k139-finish-and-old-verify.md)
 - [The way back to 0.3.0 hides the rows of a lost history](2027-01-09-way-back-hides-rescued-rows.md)
 - [After a spell on 0.4.0, a restore left out files that no bucket had](2027-01-10-way-back-forgets-lost-files.md)
+- [`upgrade status` promised a way back that an upgrade with all nodes stopped lacks](2027-01-10-status-promises-a-way-back.md)
 
 ## Voids and rules
 

@@ -43,7 +43,7 @@ public enum StrayValue {
     CURRENCY(""),
     NOTE("");
 
-    /** No longer value is more than a note. */
+    /** No longer value is more than a note, but for the time of a retraction. */
     private static final int MAX_CHARACTERS = 24;
 
     /** With its quotes, and an escape for each character. */
@@ -62,6 +62,11 @@ public enum StrayValue {
 
     /** Programs write a time that is not set as one in the year 1, 1970 or 9999. */
     private static final Pattern NO_DATE = Pattern.compile("([01]\\d|99)\\d\\d-");
+
+    private static final Pattern NAME_OF_RETRACTION = Pattern.compile("retract(ed|ion)(at|on|date|time)?");
+
+    /** A date of this century, with any time of day, or epoch seconds or milliseconds. */
+    private static final Pattern RECENT_TIME = Pattern.compile("20\\d\\d-\\d\\d-\\d\\d.{0,25}|[12]\\d{9}(\\d{3})?");
 
     /** As the name of a number, these mean other things, such as a conversion rate. */
     private static final Set<String> ABBREVIATIONS = Set.of("c", "d", "cr", "db");
@@ -97,6 +102,9 @@ public enum StrayValue {
 
     /** The text is a string's content, or how a number or a boolean is written. */
     public static StrayValue of(String name, String text) {
+        if (isTimeOfRetraction(name, text)) {
+            return UNDOING;
+        }
         if (text.isEmpty() || text.length() > MAX_CHARACTERS || name.equalsIgnoreCase("note")) {
             return NOTE;
         }
@@ -111,6 +119,12 @@ public enum StrayValue {
         }
         StrayValue side = LedgerSides.of(name, word);
         return side == CREDIT || side == CHARGE || meaning == NOTE ? side : meaning;
+    }
+
+    private static boolean isTimeOfRetraction(String name, String text) {
+        return name.regionMatches(true, 0, "retract", 0, "retract".length())
+                && NAME_OF_RETRACTION.matcher(word(name)).matches()
+                && RECENT_TIME.matcher(text).matches();
     }
 
     private static StrayValue ofWord(String name, String text, String word) {

@@ -216,6 +216,10 @@ class StrayValueTest {
                 "'retract':-1",
                 "'retract':'WAHR'",
                 "'retracted':'2027-01-05T12:00:03Z'",
+                "'retracted':'2027-01-05T12:00:03.123456+00:00'",
+                "'retracted_at':'2027-01-05T08:00:00Z'",
+                "'retractedAt':1799150403000",
+                "'Retraction Date':'2027-01-05'",
                 "'is_fraud':0.0",
                 "'false_positive':1.0",
                 "'is_fraud':false",
@@ -238,6 +242,12 @@ class StrayValueTest {
                 "'retracted':'0001-01-01T00:00:00Z'",
                 "'retracted':'1970-01-01 00:00:00'",
                 "'retracted':'9999-12-31'",
+                "'retracted_at':null",
+                "'retracted_at':''",
+                "'retracted_at':0",
+                "'retracted_at':'NaT'",
+                "'retracted_at':'0001-01-01T00:00:00.000000+00:00'",
+                "'retractable_at':'2027-01-05'",
                 "'is_fraud':1.0",
                 "'fraud':0.1",
                 "'human':0.1",
@@ -305,14 +315,6 @@ class StrayValueTest {
         assertThat(faultOfVerdict("void", "'is_fraud':false,'category':'GIVT-crawler'"))
                 .as("the refusal of a void for a click that is invalid but no fraud")
                 .isNull();
-    }
-
-    @Test
-    @KnownIssue(failsWith = "why a withdrawn finding voids no click")
-    void aVoidWithATimeOfRetractionIsRefused() {
-        assertThat(faultOfVerdict("void", "'retracted_at':'2027-01-05T08:00:00Z'"))
-                .as("why a withdrawn finding voids no click")
-                .isNotNull();
     }
 
     @Test
