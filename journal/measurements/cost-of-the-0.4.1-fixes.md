@@ -1,16 +1,112 @@
 # What the fixes of 0.4.1 cost the click path
 
 Measured on 2027-01-09 and 2027-01-10. Each comparison had a fresh 32-core AMD EPYC virtual machine with 128 GiB, which ran nothing else, on a shared host.
-The two commits alternated, three runs each. Compare figures only within a table.
+The two commits alternated, three runs each, with primed nodes and uneven traffic. Compare figures only within a table.
+Every run is listed, in order, and was exact in a sample of 300 advertisers. CPU is summed over the nodes and includes the JVM's compiler. Latencies are of confirmations.
+
+**Against 0.4.0 (483bcf3a), a backfill is 13% slower, and a new cluster takes 4 to 6% more disk.** The CPU and p99 at 250,000 a second, the saturated rate, a failover and a growth show no cost.
+Three runs would not show one of a tenth.
+
+## The release against 0.4.0
+
+The commands are those of [the manual](../../docs/benchmarks.md#method). "Wait" is how long the machine's cores waited for the host's, in all. Two cases that share it ran one after the other.
+
+### At 250,000 a second, and saturated: 8327988c
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms | freshness p99, s | disk, bytes a click | wait, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 26772 | 10.79 | 6.15 | 16.82 | 40.61 | 10.95 | 2.2 | 180.3 | 4.6 |
+| fixes | 23564 | 10.07 | 5.68 | 10.99 | 15.24 | 7.80 | 2.2 | 187.4 | 2.9 |
+| 0.4.0 | 13380 | 9.40 | 5.74 | 11.42 | 18.32 | 7.77 | 2.0 | 181.5 | 10.3 |
+| fixes | 28808 | 11.26 | 6.12 | 12.63 | 17.65 | 10.72 | 2.2 | 187.4 | 2.9 |
+| 0.4.0 | 1402 | 8.76 | 5.57 | 22.67 | 103.87 | 8.25 | 2.0 | 178.0 | 0.9 |
+| fixes | 22356 | 8.70 | 5.37 | 10.29 | 13.80 | 9.59 | 2.0 | 187.3 | 0.5 |
+
+The fixes' median CPU, 10.07 µs against 9.40, is 7% higher and within the range of 0.4.0. Their p99 is no higher.
+
+Each of those runs was followed by one that was offered 4.2 million a second, and fell behind as intended:
+
+| commit | seed | confirmed, million/s | CPU, µs an attempt | p99 of a try that was taken, ms | of one refused, ms | freshness p99, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 3891 | 2.03 | 4.15 | 464 | 635 | 16.0 |
+| fixes | 18376 | 2.72 | 3.37 | 216 | 174 | 12.5 |
+| 0.4.0 | 22846 | 2.38 | 3.74 | 190 | 144 | 15.0 |
+| fixes | 26926 | 2.67 | 3.56 | 631 | 185 | 16.4 |
+| 0.4.0 | 2796 | 3.16 | 3.02 | 163 | 123 | 12.0 |
+| fixes | 5725 | 2.70 | 3.40 | 193 | 136 | 13.8 |
+
+The fixes' rates lie within the range of 0.4.0, which is wide. Its two slow runs had the longest waits. **In the last pair, the quietest, the fixes confirmed 15% less,** so a cost of that size is not ruled out.
+
+### A node is killed at 250,000 a second: 08dd31eb
+
+| commit | seed | longest gap, ms | p99, ms | read p99, ms | CPU, µs an attempt | ready after its return, s | disk, bytes a click |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 31489 | 250 | 138 | 33 | 24.21 | 3.8 | 222.8 |
+| fixes | 15003 | 279 | 184 | 33 | 23.70 | 3.6 | 236.3 |
+| 0.4.0 | 7278 | 314 | 195 | 55 | 22.34 | 3.6 | 221.2 |
+| fixes | 11662 | 286 | 180 | 37 | 22.54 | 3.4 | 232.2 |
+| 0.4.0 | 1182 | 272 | 162 | 34 | 21.11 | 3.4 | 220.0 |
+| fixes | 16685 | 291 | 171 | 47 | 23.70 | 3.3 | 236.7 |
+
+The fixes' median gap, 286 ms against 272, and their p99 lie within the ranges of 0.4.0. No wait was over 0.2 s.
+
+### A backfill and a growth: 4561c3bc, and again a3d63348
+
+[The experiment](../experiments/job_under_load.py) runs each beside 250,000 ordinary attempts a second, on nodes that share 20 cores. The first comparison had a busy host, so it was repeated. The manual has the second.
+
+The backfill has 2 million rows. The same number was sent first, with no other load. The p99s are of the ordinary traffic, in the 20 s that hold the backfill.
+
+| commit | seed | thousand rows/s, alone | beside the load | p99, ms | freshness p99, s | wait, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 840 | 657 | 418 | 331 | 14.0 | 794 |
+| 4561c3bc | 20271 | 393 | 427 | 64 | 12.4 | 271 |
+| 0.4.0 | 22156 | 750 | 738 | 49 | 11.0 | 11 |
+| 4561c3bc | 26586 | 630 | 445 | 71 | 11.6 | 397 |
+| 0.4.0 | 31272 | 776 | 747 | 41 | 19.0 | 32 |
+| 4561c3bc | 8143 | 758 | 599 | 38 | 12.4 | 10 |
+
+| commit | seed | thousand rows/s, alone | beside the load | p99, ms | freshness p99, s | wait, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 23422 | 798 | 669 | 75 | 11.0 | 1.9 |
+| a3d63348 | 17094 | 755 | 591 | 60 | 12.0 | 0.9 |
+| 0.4.0 | 16939 | 875 | 756 | 37 | 10.6 | 1.2 |
+| a3d63348 | 4054 | 734 | 592 | 40 | 13.2 | 0.7 |
+| 0.4.0 | 16035 | 855 | 680 | 53 | 11.2 | 18.4 |
+| a3d63348 | 27231 | 732 | 602 | 43 | 11.6 | 0.6 |
+
+In the second table every run of the fixes is slower than any of 0.4.0: by the medians 13% beside the load, and 14% alone. Counts were about a second older.
+The cause was not traced. A shard's parts of a backfill now go in turn, and each waits for an entry of the control shard.
+
+The growth goes from three nodes and click shards to six, and from three replicas to five, in one `nodes add`. The cluster holds 20 s of clicks at its start. The p99 is over 50 s, of which the growth is about two fifths.
+
+| commit | seed | the command, s | p99, ms | slowest confirmation, ms | longest gap, ms | wait, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 29154 | 55.9, which outlasted the load | 792 | 1,293 | 1,211 | 794 |
+| 4561c3bc | 16246 | 20.7 | 138 | 378 | 222 | 271 |
+| 0.4.0 | 17633 | 18.2 | 176 | 494 | 294 | 11 |
+| 4561c3bc | 32584 | 28.5 | 290 | 534 | 381 | 397 |
+| 0.4.0 | 14229 | 21.1 | 130 | 334 | 181 | 32 |
+| 4561c3bc | 16732 | 20.1 | 63 | 176 | 155 | 10 |
+
+| commit | seed | the command, s | p99, ms | slowest confirmation, ms | longest gap, ms | wait, s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 16035 | 19.7 | 503 | 1,040 | 262 | 1.9 |
+| a3d63348 | 24706 | 19.1 | 75 | 207 | 191 | 0.9 |
+| 0.4.0 | 27541 | 18.2 | 116 | 275 | 252 | 1.2 |
+| a3d63348 | 27626 | 19.1 | 136 | 539 | 321 | 0.7 |
+| 0.4.0 | 21307 | 19.8 | 134 | 388 | 315 | 18.4 |
+| a3d63348 | 10313 | 19.1 | 139 | 441 | 184 | 0.6 |
+
+In the second table the fixes' medians lie within the ranges of 0.4.0, or below. No run had a refusal.
+
+## The method for single fixes
+
+The rest of this page has shorter runs, each of which sustained the rate. Their warm-up is shorter than the 32 s above, so their CPU is higher.
 
 ```sh
 ./clickledger prime
 ./clickledger bench --cores 0-9 --generator-cores 10-21 --uneven --seed $((RANDOM + 1)) --check 300 --rate 250000 --warm-up 20s --duration 10s
 ```
-
-CPU is summed over three nodes and includes the JVM's compiler. For lack of time the warm-up is shorter than the 32 s of
-[the published figures](../../docs/benchmarks.md#method), so these don't compare with them. Latencies are of confirmations.
-Every run is listed, in order. Each sustained the rate, and was exact in a sample of 300 advertisers.
 
 ## Bounding a backfill's work: ae769759 against its parent, e2b7d067
 
@@ -39,7 +135,7 @@ The median p99 of reads, 10.72 ms, is 0.26 ms above the parent's range, and the 
 
 The fixes' medians, 15.19 µs and a p99 of 13.22 ms, lie within the ranges of 0.4.0, so no difference is shown.
 The first run of 0.4.0 widens those ranges: its other two had a lower p99 than any run of the fixes.
-The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in every other run on this page but the last two of 329eef01's table.
+The machine's cores waited 9.9 s in all for the host's in the run with seed 24043, 1.9 s in that with seed 25570, and under 1.5 s in the other runs of this method, unless their section says otherwise.
 
 ## Filling each sync's block: 403fa124 against its parent, cbcb52f6
 
@@ -154,13 +250,38 @@ The fixes' median CPU, 14.26 µs, lies within the parent's range, and no p99 is 
 
 The fix's median CPU, 17.87 µs against 12.85, is 39% higher and above the parent's range. The ranges overlap, and the median p99 lies within the parent's.
 It may be noise: the parent's own runs differ by 29%, and 7c5774af, which has the fix, took 12.35 µs against 0.4.0's 12.28 in [longer runs with backups](snapshot-age-at-the-peak.md#against-040).
-The comparison was not repeated.
+A second comparison, on another machine, did not show it:
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 32197 | 13.53 | 5.90 | 13.96 | 25.65 | 11.17 |
+| fix | 19552 | 14.42 | 6.00 | 12.62 | 24.48 | 10.16 |
+| parent | 6800 | 16.41 | 6.60 | 15.54 | 37.02 | 9.97 |
+| fix | 8339 | 14.04 | 5.73 | 13.55 | 28.05 | 10.70 |
+| parent | 17869 | 13.82 | 6.04 | 12.92 | 21.46 | 10.54 |
+| fix | 16574 | 15.24 | 6.07 | 13.63 | 20.10 | 10.34 |
+
+The fix's medians, 14.42 µs against 13.82 and a p99 of 13.55 ms, lie within the parent's ranges.
+
+## Passing the voters' marks on: b5209fff against its parent, 6edb6f3b
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 18512 | 16.13 | 6.43 | 14.86 | 19.92 | 10.64 |
+| fix | 22757 | 13.70 | 5.93 | 13.34 | 19.82 | 7.93 |
+| parent | 1105 | 15.95 | 6.32 | 14.04 | 18.67 | 10.29 |
+| fix | 31019 | 14.55 | 6.24 | 13.61 | 19.61 | 9.13 |
+| parent | 12972 | 15.71 | 6.14 | 13.41 | 18.22 | 11.14 |
+| fix | 14902 | 12.64 | 5.61 | 12.02 | 18.24 | 10.95 |
+
+No cost is shown. The cores waited 5.3 s in the first run. Every run of the fix took less CPU than any of the parent, by 14% in the medians, though the fix was not meant to save any.
+So a difference of that size between two builds, such as 960c49a9's above, proves little.
 
 ## Not timed
 
-A comparison takes about eight minutes, and time ran out before these:
+A comparison takes eight to twenty minutes, and time ran out before these:
 
-- Any other fix against its own parent. Sending a request's parts in order (7991c80f) and the fixes of cluster time (7ec7c39a, 42048652) are timed only together with the rest.
-- Every commit after 329eef01 but a960dfaa, among them 83b8f733, 556ea08f, 05fd0396, ecd296e9 and 3ec03b38. Those up to 7c5774af are timed against 0.4.0 only together,
-  [on four cores and with backups](snapshot-age-at-the-peak.md#against-040). Later ones are not timed at all.
-- The highest rate, and the cases that the fixes are for: this traffic has no backfill, gap in time, growth or fault.
+- Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, b9967963, f6576990, a791abdb and fe983c38.
+- Each case on commits after the one that its heading names.
+- The manual's other cases, and anything on separate machines. Those figures are of 0.4.0.
+- Most cases that the fixes are for: no run has a gap in time, a reboot, a resend or a stuck id.
