@@ -13,4 +13,4 @@ It keeps that time itself, since the waiting replica forgets all in each replay.
 
 **A wrong guess.** The lead also named a replica that has halted. One that can't decode any checkpoint held no backup up, even before the fix. One that halts because its copies fail was not run; by the code the ten minutes cover it.
 
-**Test.** `LoneReplicaBackupTest.norForOneThatHasBeenStartingForTenMinutes` failed without the fix. No start was made to hang on real nodes.
+**Test.** `LoneReplicaBackupTest.norForOneThatHasBeenStartingForTenMinutes` failed without the fix. On real nodes, [a later check](../measurements/check-of-backups-amid-moves-of-the-lead.md) made one start hang, and snapshots resumed after 644 s.

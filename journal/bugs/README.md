@@ -51,6 +51,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [No backup is taken while one replica of a click shard serves (open)](2027-01-10-no-backup-beside-a-failing-click-replica.md)
 - [Each move of the control shard's lead ended the backup](2027-01-10-each-move-of-the-lead-ends-a-backup.md)
 - [A start that hangs held every backup up](2027-01-10-hung-start-holds-every-backup-up.md)
+- [A former leader with a slow link to the bucket held all backups up](2027-01-10-slow-former-leader-holds-backups-up.md)
 
 ## Changing the nodes
 
