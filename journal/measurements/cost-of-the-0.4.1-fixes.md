@@ -4,7 +4,7 @@ Measured on 2027-01-09 and 2027-01-10. Each comparison had a fresh 32-core AMD E
 The two commits alternated, three runs each, with primed nodes and uneven traffic. Compare figures only within a table.
 Every run is listed, in order, and was exact in a sample of 300 advertisers. CPU is summed over the nodes and includes the JVM's compiler. Latencies are of confirmations.
 
-**Against 0.4.0 (483bcf3a), a backfill is 13% slower, and a new cluster takes 4 to 6% more disk.** The CPU and p99 at 250,000 a second, the saturated rate, a failover and a growth show no cost.
+**Against 0.4.0 (483bcf3a), a backfill is 13% slower, and a new cluster takes 4 to 7% more disk.** The CPU and p99 at 250,000 a second, the saturated rate, a failover and a growth show no cost.
 Three runs would not show one of a tenth.
 
 ## The release against 0.4.0
@@ -37,7 +37,7 @@ Each of those runs was followed by one that was offered 4.2 million a second, an
 
 The fixes' rates lie within the range of 0.4.0, which is wide. Its two slow runs had the longest waits. **In the last pair, the quietest, the fixes confirmed 15% less,** so a cost of that size is not ruled out.
 
-### A node is killed at 250,000 a second: 08dd31eb
+### A node is killed at 250,000 a second: 08dd31eb, and again d3a6f8b9
 
 | commit | seed | longest gap, ms | p99, ms | read p99, ms | CPU, µs an attempt | ready after its return, s | disk, bytes a click |
 |---|---|---|---|---|---|---|---|
@@ -48,7 +48,18 @@ The fixes' rates lie within the range of 0.4.0, which is wide. Its two slow runs
 | 0.4.0 | 1182 | 272 | 162 | 34 | 21.11 | 3.4 | 220.0 |
 | fixes | 16685 | 291 | 171 | 47 | 23.70 | 3.3 | 236.7 |
 
-The fixes' median gap, 286 ms against 272, and their p99 lie within the ranges of 0.4.0. No wait was over 0.2 s.
+The fixes' median gap, 286 ms against 272, and their p99 lie within the ranges of 0.4.0. Later fixes touched a node's start, so it was repeated with d3a6f8b9. The manual has these runs:
+
+| commit | seed | longest gap, ms | p99, ms | read p99, ms | CPU, µs an attempt | ready after its return, s | disk, bytes a click |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 5118 | 233 | 118 | 26 | 21.23 | 3.0 | 220.0 |
+| fixes | 27020 | 230 | 121 | 27 | 23.06 | 3.4 | 232.2 |
+| 0.4.0 | 3722 | 264 | 152 | 52 | 23.51 | 3.6 | 221.8 |
+| fixes | 25925 | 246 | 146 | 33 | 23.55 | 3.4 | 232.5 |
+| 0.4.0 | 13300 | 221 | 183 | 128 | 21.22 | 3.3 | 220.4 |
+| fixes | 13816 | 234 | 128 | 50 | 22.42 | 3.6 | 230.9 |
+
+The median gaps are 234 and 233 ms. The fixes' median CPU is 6% and 9% higher in the two tables, and within the ranges of 0.4.0. No wait in either was over 0.2 s.
 
 ### A backfill and a growth: 4561c3bc, and again a3d63348
 
@@ -282,6 +293,6 @@ So a difference of that size between two builds, such as 960c49a9's above, prove
 A comparison takes eight to twenty minutes, and time ran out before these:
 
 - Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, b9967963, f6576990, a791abdb and fe983c38.
-- Each case on commits after the one that its heading names.
+- Each case on commits after the last that its heading names.
 - The manual's other cases, and anything on separate machines. Those figures are of 0.4.0.
 - Most cases that the fixes are for: no run has a gap in time, a reboot, a resend or a stuck id.
