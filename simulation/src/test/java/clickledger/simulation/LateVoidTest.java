@@ -72,7 +72,10 @@ class LateVoidTest {
         assertThat(operator.list()).isEmpty();
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
                 .isZero();
-        operator.resendAll();
+        operator.resend();
+        assertThat(operator.list())
+                .hasSize(logged && undone ? 1 : 0)
+                .allMatch(item -> item.problem().contains("the void " + LATE));
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
                 .isEqualTo(logged && !undone ? 1 : 0);
         return logged;

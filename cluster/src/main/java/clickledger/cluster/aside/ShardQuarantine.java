@@ -264,6 +264,9 @@ final class ShardQuarantine {
         if (missing.unread() != null) {
             return notSent(each, missing.unread());
         }
+        if (sending.doubtful().count() > 0) {
+            return notSent(each, leftOver(missing, sending));
+        }
         each.problem = leftOver(missing, sending);
         return Steps.done();
     }

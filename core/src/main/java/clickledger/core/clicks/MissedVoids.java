@@ -8,8 +8,9 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 
 /**
- * Keeps a lost void out of a resend if a retraction could not find it, and so has undone it. A miss has the stamp of the entry before it. So it
- * may seem earlier than a void that it followed, but then the void was never committed.
+ * Leaves a lost void to the operator if a retraction that could not find it may have undone it. That may as well be the repeat of one from
+ * before the void. A miss has the stamp of the entry before it. So it may seem earlier than a void that it followed, but then the void was never
+ * committed.
  */
 final class MissedVoids {
     /** Of several voids with one key, a later one has no worse a fate than an earlier one. The best comes first. */
@@ -49,9 +50,8 @@ final class MissedVoids {
     }
 
     private static Fate ofVoid(ResendStories.Row row, Verdict verdict, Verdicts.Rehearsal id) {
-        if (id.hasMissedAfter(verdict, row.lost().stampMs())) {
-            return Fate.KNOWN;
-        }
-        return !row.committed() && id.hasMissedAfter(verdict, Long.MIN_VALUE) ? Fate.LISTED : Fate.REPLAYED;
+        return id.hasMissedAfter(verdict, row.committed() ? row.lost().stampMs() : Long.MIN_VALUE)
+                ? Fate.LISTED
+                : Fate.REPLAYED;
     }
 }

@@ -66,7 +66,7 @@ class ResentRowsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aConfirmedVoidFallsOnlyToAMissThatCameAfterIt(boolean missIsLater) {
+    void aConfirmedVoidIsListedIfAMissMayHaveUndoneIt(boolean missIsLater) {
         StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
         loser.store(click(START_MS));
         loser.call(undo);
@@ -78,8 +78,7 @@ class ResentRowsTest {
             winner.call(undo);
         }
 
-        rescue();
-
+        assertThat(rescue()).containsExactly(missIsLater ? ItemStatus.AMBIGUOUS : ItemStatus.ACCEPTED);
         assertThat(winner.netClicks()).isEqualTo(missIsLater ? 1 : 0);
     }
 
