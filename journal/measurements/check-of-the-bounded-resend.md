@@ -34,7 +34,7 @@ A drained node also resent 6,500 rows, once with its replica and once after that
 
 ## All short stories of one verdict key
 
-[last_write.py](../experiments/check-of-the-resend/last_write.py) ran once. Its 4,056 ids have up to two verdicts in each of four parts: before the fork, lost, in the last write, and in the new history. Both codes resent the same copy twice.
+[last_write.py](../experiments/check-of-the-resend/last_write.py) ran once. Its 4,056 ids have up to two verdicts in each of four parts: before the fork, lost, in the last write, and in the new history. One lost request was repeated after a 503. Both codes resent the same copy twice.
 
 | code | wrong and listed | wrong and unlisted |
 |---|---|---|
@@ -43,6 +43,15 @@ A drained node also resent 6,500 rows, once with its replica and once after that
 
 All 78 have a `retract_if_found` in the new history. The 25 shortest were read: they are the first find, the repeat of a lost miss, or a miss of a lost void that was then sent again.
 The first resend listed 394 ids, and the second 154, with the same wrong counts.
+
+## The fix of both finds
+
+997161c6 is **better, and should stay.** Each find's script ran once, and now lists the void and exits with 1. The click of the first stays billed until an operator acts.
+A new run of the short stories left 18 ids wrong and unlisted: 13 repeats of a lost miss, and 5 voids that were sent again after a miss. Another 60 were wrong and listed.
+That run's last write seems to have counted as committed, so its other figures don't compare with those above.
+By the code, a resend now also sets aside a shard's unlisted folders that have no doubtful row, if another folder has one.
+
+Its tests were read. `ResentRowsTest` is stricter, since it also demands the status. `LateVoidTest` is as strict on the bill, and demands one listed void where it demanded an empty list.
 
 ## The changed tests
 
