@@ -288,11 +288,24 @@ The fix's medians, 14.42 µs against 13.82 and a p99 of 13.55 ms, lie within the
 No cost is shown. The cores waited 5.3 s in the first run. Every run of the fix took less CPU than any of the parent, by 14% in the medians, though the fix was not meant to save any.
 So a difference of that size between two builds, such as 960c49a9's above, proves little.
 
+## Stepping the time only on every click shard: b9967963 against its parent, eab4b476
+
+| commit | seed | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | read p99, ms |
+|---|---|---|---|---|---|---|
+| parent | 20512 | 14.31 | 6.02 | 13.42 | 26.22 | 9.41 |
+| fix | 27389 | 14.20 | 5.83 | 13.15 | 21.92 | 9.20 |
+| parent | 19865 | 13.04 | 5.79 | 13.06 | 21.26 | 9.72 |
+| fix | 2198 | 13.72 | 5.78 | 12.03 | 26.59 | 7.75 |
+| parent | 996 | 13.67 | 5.99 | 12.76 | 18.05 | 8.99 |
+| fix | 26763 | 15.27 | 6.14 | 13.02 | 18.21 | 9.92 |
+
+The fix's medians, 14.20 µs against 13.67 and a p99 of 13.02 ms, lie within the parent's ranges, so no cost is shown.
+
 ## Not timed
 
 A comparison takes eight to twenty minutes, and time ran out before these:
 
-- Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, b9967963, f6576990, a791abdb and fe983c38.
+- Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, f6576990, a791abdb and fe983c38.
 - Each case on commits after the last that its heading names.
 - The manual's other cases, and anything on separate machines. Those figures are of 0.4.0.
 - Most cases that the fixes are for: no run has a gap in time, a reboot, a resend or a stuck id.
