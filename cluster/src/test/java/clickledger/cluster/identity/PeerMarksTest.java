@@ -104,6 +104,27 @@ class PeerMarksTest {
         assertThat(b.failure).hasMessageContaining("node 3 has seen");
     }
 
+    /** Node a's old configuration stands for a voter that never heard of the later run. */
+    @Test
+    @KnownIssue(failsWith = "the refusal of the old disks")
+    void aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords() {
+        SimulatedDisk unaware = a.config.copy();
+        runApartFromC();
+        rig.runFor(2500);
+        a.kill();
+        a.config.putBack(unaware);
+        b.data.putBack(oldData);
+        b.config.putBack(oldConfig);
+        b.start().open().append().append().append();
+        a.start().open();
+        rig.runFor(3500);
+
+        rig.heal();
+        rig.runFor(3500);
+
+        assertThat(b.failure).as("the refusal of the old disks").isNotNull();
+    }
+
     @Test
     void aNewcomerKnowsTheVotersOnceItHasSyncedTheirLatestRuns() {
         c.data.empty();
