@@ -1,4 +1,4 @@
-# A resend leaves out a row of an unlisted last write, and exits with 0 (open)
+# A resend left out a row of an unlisted last write, and exited with 0
 
 **Found by** the [independent check of the bounded resend](../measurements/check-of-the-bounded-resend.md), made by a model.
 
@@ -10,6 +10,7 @@ Before 99cd2042 such a void was called known, and its folder was deleted at once
 
 **The cause.** `ShardQuarantine.noteWhatIsLeft` notes the problem, but the list shows only folders that are set aside. So by the code, any other row that is left out of such a write is hidden too.
 
-**Not tried.** Setting the folder aside there, as `notSent` does. Or exiting with 1 if a row was left out.
+**Fix.** If a resend leaves a doubtful row out, `noteWhatIsLeft` sets the folder aside, so the list names the row. Only exiting with 1 would have left the operator nothing to discard for 48 h.
+Rows of such a write that are too old or are rejected are still only counted.
 
-**The script** is [left_out_of_an_unlisted_write.py](../../system-tests/src/test/resources/known-issues/resend/left_out_of_an_unlisted_write.py). There is no `@KnownIssue` test.
+**Test.** `LateVoidTest` had demanded that nothing is left after such a resend. It now demands the listing, and failed without the fix. On three nodes the finder's script listed the void and exited with 1, in two runs, and is deleted.

@@ -1,4 +1,4 @@
-# A resend drops a confirmed void if an older miss was repeated (open)
+# A resend dropped a confirmed void if an older miss was repeated (open for a lost miss)
 
 **Found by** the [independent check of the bounded resend](../measurements/check-of-the-bounded-resend.md), made by a model, among all short stories of one verdict key. It takes lost history.
 
@@ -8,8 +8,10 @@ It showed on three nodes, in the stories and in the script. The code before 99cd
 
 **The cause,** by the code. `MissedVoids.ofVoid` takes any miss with a later stamp for a retraction that has undone the void. The shard keeps only a key's last miss, so a repeat looks like a first try.
 
-**Not tried.** Listing such a void, which would also list each one that was really undone. Or keeping the stamp of a key's first miss, which would not help if that miss is lost too.
+**Fix.** Such a void is left out and listed, so its author decides. That also lists each one that was really undone. Keeping the stamp of a key's first miss would change a format, and would not help if that miss is lost too.
+Of the check's 4,056 short stories, 18 now end wrongly with nothing listed, against 78.
 
-**A lost miss** has a like effect, which no resend can mend, since a miss is not sent: its repeat withdraws a void that came later.
+**Still open.** A miss is not resent. If it is lost, its repeat withdraws a void that came later, as in 13 of those 18. The other 5 are voids that were sent again after a miss.
 
-**The script** is [repeated_miss_drops_a_void.py](../../system-tests/src/test/resources/known-issues/resend/repeated_miss_drops_a_void.py). There is no `@KnownIssue` test.
+**Tests.** `ResentRowsTest.aConfirmedVoidIsListedIfAMissMayHaveUndoneIt` failed without the fix. `theRepeatOfALostMissWithdrawsNoLaterVoid` is expected to fail.
+On three nodes the finder's script listed the void and exited with 1, in two runs. It asked for the void to be stored, and is deleted.

@@ -384,6 +384,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [History is lost after a false word, with most disks, or on a resumed machine (open)](2027-01-10-history-lost-beyond-the-promises.md)
 - [A resend said "stored 0" on slow nodes](2027-01-10-resend-misreports-on-slow-nodes.md)
 - [A void with a time under `retracted_at` voided its click](2027-01-10-time-of-retraction-passes.md)
+- [A resend left out a row of an unlisted last write, and exited with 0](2027-01-10-left-out-row-is-not-listed.md)
 
 ## Seals and audits
 
@@ -577,3 +578,4 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Voids were refused for notes that agree with them](2027-01-10-sound-voids-refused.md)
 - [After a full stop, the first step passed a backlog that waited for one shard (open on a `local` cluster)](2027-01-10-restart-forgets-a-waiting-backlog.md)
 - [A sound void was refused for a score of 0.0](2027-01-10-score-of-zero-refuses-a-void.md)
+- [A resend dropped a confirmed void if an older miss was repeated (open for a lost miss)](2027-01-10-repeated-miss-drops-a-lost-void.md)

@@ -112,6 +112,27 @@ class ResentRowsTest {
     }
 
     @Test
+    @KnownIssue(failsWith = "the clicks after the repeat of a lost miss")
+    void theRepeatOfALostMissWithdrawsNoLaterVoid() {
+        StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        loser.store(click(at(0)));
+        fork();
+        loser.call(undo);
+        loser.advanceTo(at(1));
+        loser.store(verdict(Verdict.Action.VOID));
+        loser.settle();
+        winner.advanceTo(at(2));
+        rescue();
+        winner.call(undo);
+        loser.call(undo);
+
+        assertThat(loser.netClicks()).isZero();
+        assertThat(winner.netClicks())
+                .as("the clicks after the repeat of a lost miss")
+                .isZero();
+    }
+
+    @Test
     void aLastRetractionWhoseRepeatHasMissedWithdrawsNoLaterVoid() {
         StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
         loser.store(click(at(0)));
