@@ -21,5 +21,6 @@ That happened in three runs of three in which the first host had the higher coun
 **A failed attempt.** With B and the leader cut off together, the old disk gained only two records, since a click shard has one entry in flight. The mark held.
 
 **A mend, not tried.** Keep a passed mark until its log has covered it, give a further one a second slot, and demand both.
+Never overwriting the one slot would bring the earlier bug back, since it may hold a run from before the move. Two slots only put that off by one run. By that reasoning a whole fix keeps every passed run until the log covers it, which the file's fixed slots can't do.
 
 **Test.** `PeerMarksTest.aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords` is expected to fail. The script is `known-issues/operator/old_disk_outranks_a_passed_mark.py` in the system tests' resources.

@@ -385,6 +385,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend said "stored 0" on slow nodes](2027-01-10-resend-misreports-on-slow-nodes.md)
 - [A void with a time under `retracted_at` voided its click](2027-01-10-time-of-retraction-passes.md)
 - [A resend left out a row of an unlisted last write, and exited with 0](2027-01-10-left-out-row-is-not-listed.md)
+- [An old disk with more records erases the mark that should refuse it (open)](2027-01-10-old-disk-outranks-a-passed-mark.md)
 
 ## Seals and audits
 
@@ -483,6 +484,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Old notes brought revoked tokens back](2027-01-09-k93-notes-revived-revoked-tokens.md)
 - [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
 - [A node that got only heartbeats honoured a revoked token past the minute](2027-01-09-heartbeats-keep-a-revoked-token.md)
+- [A node that was just removed answers a new token with 401 (open)](2027-01-10-removed-node-refuses-a-new-token.md)
 
 ## Upgrades
 
