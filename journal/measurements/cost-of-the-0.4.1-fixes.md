@@ -4,8 +4,8 @@ Measured on 2027-01-09 and 2027-01-10. Each comparison had a fresh 32-core AMD E
 The two commits alternated, three runs each, with primed nodes and uneven traffic. Compare figures only within a table.
 Every run is listed, in order, and was exact in a sample of 300 advertisers. CPU is summed over the nodes and includes the JVM's compiler. Latencies are of confirmations.
 
-**Against 0.4.0 (483bcf3a), a backfill is 13% slower, and a new cluster takes 4 to 7% more disk.** The CPU and p99 at 250,000 a second, the saturated rate, a failover and a growth show no cost.
-Three runs would not show one of a tenth.
+**Against 0.4.0 (483bcf3a), a backfill is 13% slower, and a new cluster takes 4 to 7% more disk.** At 250,000 a second the median CPU was 7% higher in one set of runs and 12% in another, with overlapping ranges.
+The p99, the saturated rate, a failover and a growth show no cost, though three runs would not show one of a tenth.
 
 ## The release against 0.4.0
 
@@ -36,6 +36,21 @@ Each of those runs was followed by one that was offered 4.2 million a second, an
 | fixes | 5725 | 2.70 | 3.40 | 193 | 136 | 13.8 |
 
 The fixes' rates lie within the range of 0.4.0, which is wide. Its two slow runs had the longest waits. **In the last pair, the quietest, the fixes confirmed 15% less,** so a cost of that size is not ruled out.
+
+### At 250,000 a second again, with all fixes: b9b38324
+
+These runs have seed 1, a warm-up of 20 s and 10 s of measurement, so more of the compiler's work falls into them. No run waited over 0.2 s for the host.
+
+| commit | CPU, µs an attempt | p50, ms | p99, ms | p99.9, ms | disk, bytes a click |
+|---|---|---|---|---|---|
+| 0.4.0 | 14.26 | 5.95 | 12.42 | 18.19 | 202.1 |
+| fixes | 15.95 | 6.21 | 12.70 | 16.85 | 211.3 |
+| 0.4.0 | 14.65 | 6.07 | 13.70 | 29.86 | 201.0 |
+| fixes | 13.73 | 5.78 | 12.48 | 22.34 | 211.1 |
+| 0.4.0 | 13.54 | 5.86 | 12.34 | 15.73 | 200.9 |
+| fixes | 16.06 | 6.40 | 13.99 | 18.94 | 211.2 |
+
+**The fixes' median CPU is 12% higher,** and two of their three runs are above all of 0.4.0's. That was not traced.
 
 ### A node is killed at 250,000 a second: 08dd31eb, and again d3a6f8b9
 
