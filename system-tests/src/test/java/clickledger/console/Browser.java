@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import clickledger.support.Ports;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
 import java.io.IOException;
@@ -56,11 +57,15 @@ final class Browser implements AutoCloseable {
         LoggingPreferences logs = new LoggingPreferences();
         logs.enable(LogType.BROWSER, Level.SEVERE);
         options.setCapability(ChromeOptions.LOGGING_PREFS, logs);
-        driver = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(onPath("chromedriver"))
-                        .build(),
-                options);
+        driver = new ChromeDriver(driverService(), options);
+    }
+
+    /** Selenium would draw a port from among those of the tests' clusters, and might take that of a node that is down. */
+    static ChromeDriverService driverService() throws IOException {
+        return new ChromeDriverService.Builder()
+                .usingDriverExecutable(onPath("chromedriver"))
+                .usingPort(Ports.free())
+                .build();
     }
 
     /** A live page replaces its elements, so one that has gone is looked for again. */

@@ -30,7 +30,7 @@ public final class LocalPorts {
                 .orElseThrow(() -> new IOException("there are no free ports from " + from));
     }
 
-    static OptionalInt takenPort(int port, int nodes) {
+    public static OptionalInt takenPort(int port, int nodes) {
         return IntStream.rangeClosed(1, nodes)
                 .flatMap(id -> IntStream.of(httpPort(port, id), peerPort(port, id)))
                 .filter(wanted -> !isFree(wanted))
