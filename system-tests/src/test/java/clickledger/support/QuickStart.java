@@ -13,9 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,10 +31,10 @@ public final class QuickStart {
     private QuickStart() {}
 
     private static Launch archived() {
-        // The JVM archives only classes of the jars before the first folder.
-        String jarsFirst = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                .sorted(Comparator.comparing(entry -> Files.isDirectory(Path.of(entry))))
-                .collect(Collectors.joining(File.pathSeparator));
+        // The JVM archives only classes of the jars before the first folder, and makes no archive if it has read a
+        // class from a folder.
+        String jars = classPath(Files::isRegularFile);
+        String jarsFirst = jars + File.pathSeparator + classPath(Files::isDirectory);
         Launch launch = new Launch(List.of("env", "CLASSPATH=" + jarsFirst), List.of(), Launch.PLAIN.mainClass());
         try {
             Path folder =
@@ -56,12 +56,19 @@ public final class QuickStart {
             List<String> options =
                     new ArrayList<>(NodeJvm.options(cluster.node(1).config()));
             options.addAll(List.of("-Xshare:dump", "-XX:SharedClassListFile=" + classes, archive));
-            Process jvm = NodeJvm.process(launch.prefix(), options).start();
+            Process jvm = NodeJvm.process(List.of("env", "CLASSPATH=" + jars), options)
+                    .start();
             String said = new String(jvm.getInputStream().readAllBytes(), UTF_8);
             assertThat(jvm.onExit().join().exitValue()).as(said).isZero();
             return launch.with(List.of(archive));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static String classPath(Predicate<Path> wanted) {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(entry -> wanted.test(Path.of(entry)))
+                .collect(Collectors.joining(File.pathSeparator));
     }
 }
