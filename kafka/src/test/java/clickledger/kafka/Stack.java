@@ -183,8 +183,18 @@ final class Stack implements AutoCloseable {
 
     private static void kill(ProcessHandle process) {
         process.destroyForcibly();
-        // An orphan that nobody reaps seems alive for ever, but has no command.
-        eventually().until(() -> !process.isAlive() || process.info().command().isEmpty());
+        eventually().until(() -> hasEnded(process));
+    }
+
+    /** An orphan that nobody reaps seems alive for ever. It has its ports and locks until its last thread ends. */
+    private static boolean hasEnded(ProcessHandle process) {
+        try {
+            return !process.isAlive()
+                    || Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
+                            .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     private void localUp(Object... options) throws IOException, InterruptedException {

@@ -268,9 +268,7 @@ public final class LocalCluster {
     }
 
     public void stop() {
-        List<LocalNode> nodes = nodes();
-        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
-        nodes.forEach(LocalNode::stop);
+        LocalNode.stopAll(nodes());
     }
 
     public void kill() {

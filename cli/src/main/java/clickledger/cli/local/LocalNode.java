@@ -106,11 +106,18 @@ public record LocalNode(int id, Path directory) {
 
     /** Lets the node hand over its leadership, and kills it if that takes too long. */
     public void stop() {
-        process().ifPresent(process -> {
-            process.destroy();
+        stopAll(List.of(this));
+    }
+
+    /** It finds the processes before it signals any, since one that is dying can't be found again. */
+    static void stopAll(List<LocalNode> nodes) {
+        List<ProcessHandle> processes =
+                nodes.stream().flatMap(node -> node.process().stream()).toList();
+        processes.forEach(ProcessHandle::destroy);
+        for (ProcessHandle process : processes) {
             Polling.until(GRACEFUL_STOP, () -> hasEnded(process));
             kill(process);
-        });
+        }
     }
 
     /** Stops a node that has left the cluster, and sets its folder aside. */
