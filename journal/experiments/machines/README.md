@@ -19,3 +19,6 @@ With `fault=grow`, the servers that `init` didn't name are added with a click sh
 With several generators, let `found` end before you start any run.
 
 After a [power cut](../../measurements/power-loss.md), the step `reboot` clears the node's run folder and starts it. `freeze.py` stops a node at a chosen file, so that a cut can be aimed.
+
+To see [where the time goes](../../measurements/where-the-time-goes.md), also run `timeline.py` on each server, into `timeline` among its results, and with `--period` on one generator, into `seal`.
+Compress both with `xz`, and give the gathered results to `phases.py`. `stream.py` times the bare network.
