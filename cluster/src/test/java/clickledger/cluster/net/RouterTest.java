@@ -29,6 +29,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RouterTest {
     private static final ShardId SHARD = ShardId.click(0);
     private static final long PATIENT_MS = 30_000;
+
+    /** A connection that is closed while it opens gives the second. */
+    private static final Set<String> STALLS = Set.of("node 2 closed the connection", "node 2 cannot be reached");
 
     @AutoClose
     private final HeldPorts ports = new HeldPorts();
@@ -241,10 +245,10 @@ class RouterTest {
     /** A connection is closed by design when either end stalls for 2 s, as on a busy machine, and its caller asks again. */
     private static <R> CompletableFuture<R> despiteStalls(Supplier<CompletableFuture<R>> call) {
         return call.get()
-                .exceptionallyCompose(failure -> "node 2 closed the connection"
-                                .equals(Refusal.of(failure).getMessage())
-                        ? despiteStalls(call)
-                        : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(
+                        failure -> STALLS.contains(Refusal.of(failure).getMessage())
+                                ? despiteStalls(call)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private static Refusal.Code refusal(CompletableFuture<?> answer) {
