@@ -1,4 +1,4 @@
-# A resend dropped a confirmed void if an older miss was repeated (open for a lost miss)
+# A resend dropped a confirmed void if an older miss was repeated (open for a lost miss that is repeated before the resend)
 
 **Found by** the [independent check of the bounded resend](../measurements/check-of-the-bounded-resend.md), made by a model, among all short stories of one verdict key. It takes lost history.
 
@@ -11,7 +11,25 @@ It showed on three nodes, in the stories and in the script. The code before 99cd
 **Fix.** Such a void is left out and listed, so its author decides. That also lists each one that was really undone. Keeping the stamp of a key's first miss would change a format, and would not help if that miss is lost too.
 Of the check's 4,056 short stories, 18 now end wrongly with nothing listed, against 78.
 
-**Still open.** A miss is not resent. If it is lost, its repeat withdraws a void that came later, as in 13 of those 18. The other 5 are voids that were sent again after a miss.
+Of those 18, 5 are voids that were sent again after a miss. In the other 13 the miss is lost, and its repeat withdraws a void that came later.
 
-**Tests.** `ResentRowsTest.aConfirmedVoidIsListedIfAMissMayHaveUndoneIt` failed without the fix. `theRepeatOfALostMissWithdrawsNoLaterVoid` is expected to fail.
+**Tests.** `ResentRowsTest.aConfirmedVoidIsListedIfAMissMayHaveUndoneIt` failed without the fix.
 On three nodes the finder's script listed the void and exited with 1, in two runs. It asked for the void to be stored, and is deleted.
+
+## A lost miss
+
+**The cause.** A miss is in no archive file, so it can't be resent once the lost log is trimmed.
+
+**Fix.** Before it judges committed rows of a resend, the leader logs the mark that a rebuilt run has, which stands for a miss of every key. It is an entry that 0.4.0 knows, and is off the click path.
+For 62 days that shard then answers `may_be_repeat` to each `retract_if_found` that would withdraw a void, also to a first try. That is its cost. `void --retract` goes on with a plain retraction by itself.
+
+| option, not built | why not |
+|---|---|
+| Doubt only the keys of the resent voids | The void may as well come after the loss, or after the resend |
+| Send the misses of the lost log | They are gone from a trimmed log, which would still need the mark |
+
+**Still open.** Until the resend, the shard doesn't know that it has lost anything, and takes the repeat for a first try. Its archive then looks like that of a void that was rightly retracted.
+No mark is logged either if the shard has lost no committed row, or gets none after it was divided.
+
+**Tests.** `ResentRowsTest.theRepeatOfALostMissWithdrawsNoLaterVoid` was expected to fail, and passes, as does `norOneThatCameAfterTheLoss`. `norDoesItBeforeTheResend` is expected to fail.
+On three nodes [lost_miss.py](../experiments/check-of-the-resend/lost_miss.py) billed 4 clicks for 1 before the fix, and 1 after it, and with no loss.

@@ -10,6 +10,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -41,6 +42,7 @@ final class ResentRows {
     /** It reads behind a barrier, since a deposed leader must not say that the shard has a row. */
     CompletableFuture<Stored> store(List<ResendStories.Row> rows) {
         return context.readBarrier()
+                .thenCompose(_ -> noteLostMisses(rows))
                 .thenCompose(_ -> {
                     List<IdResend> ids = byId(rows, new MissedVoids(machine.verdictOutlook()));
                     Function<String, VerdictStory> stories = machine.verdictStories();
@@ -65,6 +67,19 @@ final class ResentRows {
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "this node needs a newer release to send these rows; upgrade it, and resend"));
+    }
+
+    /** Misses are not archived, so a lost history may have had one of any key. A log's last write alone shows no loss. */
+    private CompletableFuture<?> noteLostMisses(List<ResendStories.Row> rows) {
+        List<String> names = rows.stream()
+                .filter(ResendStories.Row::committed)
+                .map(row -> row.lost().stampMs())
+                .max(Long::compare)
+                .map(machine.verdictOutlook()::missesLostAt)
+                .orElse(List.of());
+        return names.isEmpty()
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : context.log(new ClickEntry.Misses(names));
     }
 
     private static List<IdResend> byId(List<ResendStories.Row> rows, MissedVoids missed) {

@@ -153,7 +153,7 @@ public record WriteAnswer(
                     index,
                     Status.REJECTED,
                     Code.MAY_BE_REPEAT,
-                    "the shard has rebuilt its verdicts, and can't tell whether this retract_if_found came before its"
+                    "the shard has rebuilt its verdicts or lost history, and can't tell whether this retract_if_found came before its"
                             + " void too, so the void stands; the action retract withdraws it");
         }
 

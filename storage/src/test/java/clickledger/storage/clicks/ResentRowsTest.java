@@ -67,7 +67,7 @@ class ResentRowsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aConfirmedVoidIsListedIfAMissMayHaveUndoneIt(boolean missIsLater) {
-        StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        StoreVerdicts undo = retractIfFound();
         loser.store(click(START_MS));
         loser.call(undo);
         fork();
@@ -112,9 +112,8 @@ class ResentRowsTest {
     }
 
     @Test
-    @KnownIssue(failsWith = "the clicks after the repeat of a lost miss")
     void theRepeatOfALostMissWithdrawsNoLaterVoid() {
-        StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        StoreVerdicts undo = retractIfFound();
         loser.store(click(at(0)));
         fork();
         loser.call(undo);
@@ -132,9 +131,59 @@ class ResentRowsTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatCameAfterTheLoss(boolean comesAfterTheResend) {
+        loseAMiss();
+        if (comesAfterTheResend) {
+            rescue();
+        }
+        winner.store(verdict(Verdict.Action.VOID));
+        if (!comesAfterTheResend) {
+            rescue();
+        }
+
+        assertThat(winner.call(retractIfFound()).mayHaveMissed(0)).isTrue();
+        assertThat(winner.netClicks()).as("with the lost click").isOne();
+        assertThat(winner.store(verdict(Verdict.Action.RETRACT))).containsExactly(ItemStatus.ACCEPTED);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the clicks after a repeat before the resend")
+    void norDoesItBeforeTheResend() {
+        loseAMiss();
+        winner.store(verdict(Verdict.Action.VOID));
+        winner.call(retractIfFound());
+        rescue();
+
+        assertThat(winner.netClicks())
+                .as("the clicks after a repeat before the resend")
+                .isOne();
+    }
+
+    @Test
+    void aRepeatOfTheResendDoesNotProlongTheDoubt() {
+        loseAMiss();
+        rescue();
+        winner.advanceTo(at(61 * 24));
+        rescue();
+        winner.advanceTo(at(63 * 24));
+        winner.store(verdict(Verdict.Action.VOID));
+
+        assertThat(winner.call(retractIfFound()).status(0)).isEqualTo(ItemStatus.ACCEPTED);
+    }
+
+    @Test
+    void aLastWriteAlonePutsNoRetractionInDoubt() {
+        confirmAVoidWithNoTimeInTheLoser();
+        rescue();
+
+        assertThat(winner.call(retractIfFound()).status(0)).isEqualTo(ItemStatus.ACCEPTED);
+    }
+
     @Test
     void aLastRetractionWhoseRepeatHasMissedWithdrawsNoLaterVoid() {
-        StoreVerdicts undo = new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        StoreVerdicts undo = retractIfFound();
         loser.store(click(at(0)));
         fork();
         loser.store(verdict(Verdict.Action.VOID));
@@ -354,7 +403,7 @@ class ResentRowsTest {
     @Test
     void aRetractionInTheLastWriteIsNotTakenForAMissFromBeforeItsVoid() {
         loser.store(click(at(0)));
-        loser.call(new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0)));
+        loser.call(retractIfFound());
         fork();
         loser.advanceTo(at(1));
         loser.store(verdict(Verdict.Action.VOID));
@@ -443,9 +492,23 @@ class ResentRowsTest {
         assertThat(loser.store(retry)).containsExactly(ItemStatus.DUPLICATE);
     }
 
+    /** A click with another id is lost with it. */
+    private void loseAMiss() {
+        loser.store(click(at(0)));
+        fork();
+        loser.call(retractIfFound());
+        loser.store(new Attempt("other", 1, 1, at(0), 5, null));
+        loser.settle();
+        winner.advanceTo(at(1));
+    }
+
+    private static StoreVerdicts retractIfFound() {
+        return new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+    }
+
     private void loseWhatFollowsAMiss() {
         loser.store(click(at(0)));
-        loser.call(new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0)));
+        loser.call(retractIfFound());
         fork();
         loser.advanceTo(at(1));
         winner.advanceTo(at(1));

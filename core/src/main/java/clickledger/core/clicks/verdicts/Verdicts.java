@@ -62,6 +62,11 @@ public final class Verdicts {
         public Rehearsal of(String clickId) {
             return new Rehearsal(clickId, stampMs);
         }
+
+        /** For {@link Verdicts#noteMisses}, if a history with this stamp is lost. It is empty if that was noted since. */
+        public List<String> missesLostAt(long lostMs) {
+            return isNotedAfter(LOST_MISSES, lostMs, stampMs) ? List.of() : List.of(LOST_MISSES);
+        }
     }
 
     /** A copy of one click id's history, on which verdicts can be tried out. It is read when it is first needed. */
@@ -105,7 +110,8 @@ public final class Verdicts {
 
         /** Whether the note of such a miss may be lost. */
         public boolean mayHaveMissed(Verdict retraction) {
-            return isNotedAfter(LOST_MISSES, Long.MIN_VALUE) || isNotedAfter(doubtName(retraction), Long.MIN_VALUE);
+            return isNotedAfter(LOST_MISSES, Long.MIN_VALUE, stampMs)
+                    || isNotedAfter(doubtName(retraction), Long.MIN_VALUE, stampMs);
         }
 
         /** Keeps that doubt for as long as the retraction is repeated, as its miss would be kept. */
@@ -115,12 +121,7 @@ public final class Verdicts {
 
         /** Whether such a miss with the verdict's key was noted with a later stamp. */
         public boolean hasMissedAfter(Verdict verdict, long afterMs) {
-            return isNotedAfter(missName(verdict), afterMs);
-        }
-
-        private boolean isNotedAfter(String name, long afterMs) {
-            return load(name, stampMs).keys.values().stream()
-                    .anyMatch(key -> key.holdsRetractionAt(stampMs) && key.lastRetractionMs > afterMs);
+            return isNotedAfter(missName(verdict), afterMs, stampMs);
         }
 
         /** From now on the answers are as if this miss were noted. */
@@ -243,6 +244,11 @@ public final class Verdicts {
         VerdictHistory note = new VerdictHistory();
         note.key(new UUID(0, 0)).lastRetractionMs = stampMs;
         put(name, note, stampMs, NOT_WAITING, NOT_WAITING);
+    }
+
+    private boolean isNotedAfter(String name, long afterMs, long stampMs) {
+        return load(name, stampMs).keys.values().stream()
+                .anyMatch(key -> key.holdsRetractionAt(stampMs) && key.lastRetractionMs > afterMs);
     }
 
     /**
