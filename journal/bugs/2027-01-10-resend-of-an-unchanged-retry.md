@@ -14,7 +14,7 @@ It showed in 2 of 2 runs on three nodes. It held with no loss, and on the code b
 **The cause.** `IdResend.isLink` takes any lost retry of the last horizon that is later than the stored attempts. With a new stamp it holds the id's horizon open until hour 44, not 25. If it is too old to store, it is listed.
 
 **Fix.** The storing of retries was undone before it reached a release, so the resend stores no retry. What that leaves open is in [the repeat of a listed retry](2027-01-10-repeat-of-a-listed-retry.md).
-Another way, not tried, was to take a retry as a link only if its event time is later than every stored attempt's.
+Storing only the retries whose event time is later than every stored attempt's [was tried too](2027-01-10-repeat-of-a-listed-retry.md), and hid fewer clicks, but some.
 
 **The script** is [stored_retry.py](../experiments/check-of-the-resend/stored_retry.py). In [a later check](../measurements/check-of-the-last-resend.md) it held on three nodes: all 2,100 retries were known, nothing was listed, and all 2,200 clicks were billed.
 A resent *click* [still hides a later one](2027-01-10-resent-rows-act-from-their-new-stamp.md) in this way.

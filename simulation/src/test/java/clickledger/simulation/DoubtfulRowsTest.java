@@ -11,7 +11,9 @@ import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Node;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +82,60 @@ class DoubtfulRowsTest {
         assertThat(inspector.ask(SHARD, new ReadClickStatus()).counters().voided())
                 .isOne();
         assertThat(operator.list()).isEmpty();
+    }
+
+    @Test
+    void aResentClickThatHidesALaterOneIsListedADayLaterThoughAllRestart() {
+        resendAClickLate();
+        skip(10);
+        assertThat(click()).isEqualTo(ItemStatus.DUPLICATE);
+        schedule.world().nodes().forEach(Node::crash);
+        schedule.world().nodes().forEach(Node::start);
+        await(() -> schedule.world().nodes().stream().allMatch(Node::ready));
+
+        skip(15);
+
+        await(() -> resentFiles().isEmpty());
+        assertThat(operator.list())
+                .anyMatch(item -> item.problem().contains("count otherwise than with no loss")
+                        && item.problem().contains("the attempt " + id + " of "));
+        operator.resend();
+        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the attempt " + id + " of "));
+    }
+
+    @Test
+    void aResentHistoryIsDeletedOnceItsNewStampsHaveChangedNothing() {
+        resendAClickLate();
+        skip(24);
+        assertThat(resentFiles()).isNotEmpty();
+
+        skip(1);
+
+        await(() -> resentFiles().isEmpty());
+        assertThat(operator.list()).isEmpty();
+    }
+
+    private void resendAClickLate() {
+        schedule.loseClickHistory(() -> {}, () -> {
+            // A leader that is cut off must not get the click first.
+            schedule.world().scheduler().runFor(10_000);
+            click();
+            skip(1);
+        });
+        skip(18);
+        assertThat(resend().stored()).isOne();
+        assertThat(operator.list()).isEmpty();
+    }
+
+    private List<String> resentFiles() {
+        return schedule.world().nodes().stream()
+                .flatMap(node -> node.dataDisk().paths(SHARD + "/log\\.dropped/\\d+-until-.*").stream())
+                .toList();
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(schedule.world().scheduler().runUntil(condition, Inspector.PATIENCE_MS))
+                .isTrue();
     }
 
     private SetAside.Resent resend() {

@@ -35,10 +35,17 @@ final class DoubtfulRows {
 
     @Nullable
     String problem() {
-        return count == 0
-                ? null
-                : count + " rows are left out, since it is unclear which click they belong to; the node's log has all: "
-                        + String.join(", ", named);
+        return told("are left out, since it is unclear which click they belong to");
+    }
+
+    /** The same for rows that were only compared. */
+    @Nullable
+    String laterProblem() {
+        return told("were sent again, but with later rows their ids count otherwise than with no loss");
+    }
+
+    private @Nullable String told(String why) {
+        return count == 0 ? null : count + " rows " + why + "; the node's log has all: " + String.join(", ", named);
     }
 
     private static String nameOf(StampedRow row) {

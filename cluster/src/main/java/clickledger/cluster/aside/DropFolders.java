@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a node keeps the histories that its replicas have dropped: each in a numbered folder, which appears whole or not at
@@ -40,15 +42,29 @@ final class DropFolders {
     private static final String ASIDE = "/log.aside";
     private static final String LEAVING = DROPPED + "/leaving";
     private static final String DRAFT = ".draft";
+    private static final String UNTIL = "-until-";
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})(?:" + UNTIL + "(\\d{1,18}))?");
     private static final int RECORDS_FILE_BYTES = 8 << 20;
 
     /** One file of a folder's {@link #RECORDS}, which are numbered from 0. */
     record Records(List<byte[]> records, long lastTerm) {}
 
-    /** A history's folder. Its id is the time at which it was dropped. */
-    record Drop(ShardId shard, long id, boolean isSetAside) {
+    /**
+     * A history's folder. Its id is the time at which it was dropped.
+     *
+     * @param keptUntilMs if it was sent again, the cluster time after which it is compared once more; or else 0
+     */
+    record Drop(ShardId shard, long id, boolean isSetAside, long keptUntilMs) {
+        Drop(ShardId shard, long id, boolean isSetAside) {
+            this(shard, id, isSetAside, 0);
+        }
+
+        boolean isResent() {
+            return keptUntilMs != 0;
+        }
+
         String path() {
-            return shard + (isSetAside ? ASIDE : DROPPED) + "/" + id;
+            return shard + (isSetAside ? ASIDE : DROPPED) + "/" + id + (isResent() ? UNTIL + keptUntilMs : "");
         }
     }
 
@@ -99,8 +115,10 @@ final class DropFolders {
         List<Drop> drops = new ArrayList<>();
         for (String folder : List.of(ASIDE, DROPPED)) {
             for (String name : disk.list(shard + folder)) {
-                if (name.matches("\\d{1,18}")) {
-                    drops.add(new Drop(shard, Long.parseLong(name), folder.equals(ASIDE)));
+                Matcher numbers = NAME.matcher(name);
+                if (numbers.matches()) {
+                    long untilMs = numbers.group(2) == null ? 0 : Long.parseLong(numbers.group(2));
+                    drops.add(new Drop(shard, Long.parseLong(numbers.group(1)), folder.equals(ASIDE), untilMs));
                 } else if (name.endsWith(DRAFT)) {
                     disk.delete(shard + folder + "/" + name);
                 }
@@ -163,6 +181,14 @@ final class DropFolders {
         Drop aside = new Drop(drop.shard(), drop.id(), true);
         disk.rename(drop.path(), aside.path());
         return aside;
+    }
+
+    synchronized Drop keepUntil(Drop drop, long untilMs) throws IOException {
+        Drop kept = new Drop(drop.shard(), drop.id(), false, untilMs);
+        if (!kept.equals(drop)) {
+            disk.rename(drop.path(), kept.path());
+        }
+        return kept;
     }
 
     /** It is renamed first, since a part of a history could seem to be one that the shard lacks. */

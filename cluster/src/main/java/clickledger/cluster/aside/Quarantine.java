@@ -91,7 +91,7 @@ public final class Quarantine {
 
     /** Compares what has come since the last call, and tries again what has failed. */
     public void check() {
-        byShard.values().forEach(ShardQuarantine::checkIfIdle);
+        byShard.values().forEach(shard -> shard.checkIfIdle(memoryBytesOfAShard()));
     }
 
     /** Completes once it has tried to compare all that the shard has dropped so far. It doesn't fail. */
@@ -127,8 +127,11 @@ public final class Quarantine {
     }
 
     private void resend() {
-        long memoryBytes = Runtime.getRuntime().maxMemory() / HEAP_PARTS_FOR_RESENDS;
-        byShard.values().forEach(shard -> shard.resend(memoryBytes / byShard.size()));
+        byShard.values().forEach(shard -> shard.resend(memoryBytesOfAShard()));
+    }
+
+    private long memoryBytesOfAShard() {
+        return Runtime.getRuntime().maxMemory() / HEAP_PARTS_FOR_RESENDS / byShard.size();
     }
 
     private SetAside.Report report() {

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -37,13 +38,22 @@ final class Resending {
 
     private final NodeLoop loop;
     private final OrphanScanner.Leader leader;
+    private final boolean onlyCompares;
     private final List<Lost> spans;
     private final LostStories stories;
     private final DoubtfulRows doubtful = new DoubtfulRows();
     private Resent resent = Resent.NONE;
     private boolean hasSentOthers;
+    private OptionalLong lastStampMs = OptionalLong.empty();
 
-    Resending(NodeLoop loop, OrphanScanner.Leader leader, Collection<MissingRows> histories, long memoryBytes) {
+    /** @param onlyCompares see {@link ResendStories} */
+    Resending(
+            NodeLoop loop,
+            OrphanScanner.Leader leader,
+            Collection<MissingRows> histories,
+            long memoryBytes,
+            boolean onlyCompares) {
+        this.onlyCompares = onlyCompares;
         this.loop = loop;
         this.leader = leader;
         // In this order a row's copies in other folders follow soon, so that its id is not held for long.
@@ -57,6 +67,11 @@ final class Resending {
     /** What {@link #run} has done so far. */
     Resent resent() {
         return resent;
+    }
+
+    /** Of the shard's last answer about attempts or verdicts. */
+    OptionalLong lastStampMs() {
+        return lastStampMs;
     }
 
     DoubtfulRows doubtful() {
@@ -113,7 +128,7 @@ final class Resending {
     }
 
     private CompletableFuture<?> sendOther(Request<?> request) {
-        if (hasSentOthers || request instanceof RescuedAttempts || request instanceof RescuedVerdicts) {
+        if (onlyCompares || hasSentOthers || request instanceof RescuedAttempts || request instanceof RescuedVerdicts) {
             return Steps.done();
         }
         return leader.ask(request).thenAccept(answer -> {
@@ -133,7 +148,8 @@ final class Resending {
         lot.tooLong().forEach(row -> doubtful.add(row.lost()));
         return Steps.drain(
                 new ArrayDeque<>(lot.batches()),
-                rows -> leader.ask(new ResendStories(rows)).thenAccept(stored -> {
+                rows -> leader.ask(new ResendStories(rows, onlyCompares)).thenAccept(stored -> {
+                    lastStampMs = OptionalLong.of(stored.stampMs());
                     for (int row = 0; row < rows.size(); row++) {
                         resent = resent.plus(outcome(stored, row));
                         if (stored.status(row) == ItemStatus.AMBIGUOUS) {

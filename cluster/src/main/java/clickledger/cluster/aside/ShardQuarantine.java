@@ -5,17 +5,22 @@ import clickledger.cluster.aside.SetAside.Resent;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
+import clickledger.core.explain.Search;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>One whose rows the shard has is deleted.
  *   <li>One with committed rows that the shard lacks is set aside. It stays until the shard has its rows, or an operator discards it.
+ *   <li>One whose clicks were sent again stays unlisted while later rows can meet their new stamps. It is then compared once more, and set
+ *       aside again if they have changed what an id counts.
  *   <li>One that can't be read is listed with those, but keeps its place: a later read may show that nothing was lost.
  *   <li>If the shard lacks only a last entry, nothing tells a lost write from one that a failover cut short. It is set aside
  *       if there is {@link LossEvidence}. Otherwise it stays for a while, in case an operator knows better.
@@ -81,7 +88,7 @@ final class ShardQuarantine {
         }
 
         boolean isUnconfirmed() {
-            return !drop.isSetAside() && missingRows != null;
+            return !drop.isSetAside() && !drop.isResent() && missingRows != null;
         }
     }
 
@@ -136,7 +143,8 @@ final class ShardQuarantine {
 
     int unchecked() {
         long known = cases.values().stream()
-                .filter(each -> !each.isListed() && (each.missingRows == null || followsLoss(each)))
+                .filter(each ->
+                        !each.isListed() && !each.drop.isResent() && (each.missingRows == null || followsLoss(each)))
                 .count();
         return (int) Math.max(known, changes == listedChanges ? 0 : 1);
     }
@@ -149,9 +157,10 @@ final class ShardQuarantine {
         return resent;
     }
 
-    void checkIfIdle() {
+    /** @param memoryBytes as for {@link #resend} */
+    void checkIfIdle(long memoryBytes) {
         if (lastTurn.isDone()) {
-            Futures.orLog(check());
+            Futures.orLog(withCases(all -> forEach(all, this::check).thenCompose(_ -> recheckIfDue(memoryBytes))));
         }
     }
 
@@ -189,6 +198,9 @@ final class ShardQuarantine {
     }
 
     private CompletableFuture<Done> check(Case each) {
+        if (each.drop.isResent()) {
+            return Steps.done();
+        }
         if (each.missingRows == null && !each.isUnreadable()) {
             return compare(each).thenCompose(missing -> decide(each, missing));
         }
@@ -216,7 +228,7 @@ final class ShardQuarantine {
                 && !missing.history().hasDamage()) {
             return delete(each);
         }
-        if (each.drop.isSetAside() || !missing.hasCommittedRows()) {
+        if (each.drop.isSetAside() || each.drop.isResent() || !missing.hasCommittedRows()) {
             return Steps.done();
         }
         replicas.historyWasLost(
@@ -241,14 +253,49 @@ final class ShardQuarantine {
                                         : notSent(each, Refusal.of(failure).getMessage())
                                                 .thenRun(() -> {})))
                 .thenCompose(_ -> {
-                    Resending sending = new Resending(loop, leader::write, found.values(), memoryBytes);
+                    Resending sending = new Resending(loop, leader::write, found.values(), memoryBytes, false);
                     return sending.run()
                             .whenComplete((_, _) -> resent = resent.plus(sending.resent()))
-                            .thenCompose(_ -> forEach(group, each -> noteWhatIsLeft(each, found.get(each), sending)));
+                            .thenCompose(_ -> forEach(group, each -> noteWhatIsLeft(each, found.get(each), sending)))
+                            .thenCompose(_ -> deleteOrKeep(group, found, sending.lastStampMs()));
                 })
-                .thenCompose(_ -> deleteOrKeep(group, found))
                 .exceptionallyCompose(failure ->
                         forEach(group, each -> notSent(each, Refusal.of(failure).getMessage())));
+    }
+
+    /** While the shard can't be asked, the folders wait for the next check. */
+    private CompletableFuture<Done> recheckIfDue(long memoryBytes) {
+        List<Case> group =
+                cases.values().stream().filter(each -> each.drop.isResent()).toList();
+        if (group.isEmpty()) {
+            return Steps.done();
+        }
+        return leader.ask(new Search.ReadEnd())
+                .thenCompose(end -> group.stream().allMatch(each -> each.drop.keptUntilMs() < end.stampMs())
+                        ? recheck(group, memoryBytes)
+                        : Steps.done())
+                .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof Refusal
+                        ? Steps.done()
+                        : forEach(
+                                group, each -> notSent(each, Refusal.of(failure).getMessage())));
+    }
+
+    private CompletableFuture<Done> recheck(List<Case> group, long memoryBytes) {
+        Map<Case, MissingRows> found = new LinkedHashMap<>();
+        return Steps.drain(
+                        new ArrayDeque<>(group), each -> compare(each).thenAccept(missing -> found.put(each, missing)))
+                .thenCompose(_ -> {
+                    Resending comparing = new Resending(loop, leader::write, found.values(), memoryBytes, true);
+                    return comparing
+                            .run()
+                            .thenApply(_ -> found.values().stream()
+                                    .map(MissingRows::unread)
+                                    .filter(Objects::nonNull)
+                                    .findFirst()
+                                    .orElse(comparing.doubtful().laterProblem()));
+                })
+                .thenCompose(problem ->
+                        forEach(latestFirst(found), each -> problem == null ? delete(each) : notSent(each, problem)));
     }
 
     /** A history that could not be sent is set aside, so that it shows. */
@@ -275,18 +322,31 @@ final class ShardQuarantine {
      * Folders go only once all of them have taken effect, since a repeat would misread one's rows without those before them. For the same
      * reason the latest rows go first.
      */
-    private CompletableFuture<Done> deleteOrKeep(List<Case> group, Map<Case, MissingRows> found) {
-        List<Case> sent = found.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(
-                        Comparator.comparingLong(MissingRows::firstPosition).reversed()))
-                .map(Map.Entry::getKey)
-                .filter(each -> each.problem == null)
-                .toList();
+    private CompletableFuture<Done> deleteOrKeep(
+            List<Case> group, Map<Case, MissingRows> found, OptionalLong lastStampMs) {
+        List<Case> sent =
+                latestFirst(found).stream().filter(each -> each.problem == null).toList();
         if (group.stream().noneMatch(each -> cases.containsValue(each) && each.isListed() && each.problem != null)) {
-            return forEach(sent, this::delete);
+            return lastStampMs.isPresent() && needsRecheck(found.values())
+                    ? forEach(sent, each -> keepUntil(each, lastStampMs.getAsLong() + ClickRules.HORIZON_MS))
+                    : forEach(sent, this::delete);
         }
         sent.forEach(each -> each.problem = KEPT_WITH_OTHERS);
         return Steps.done();
+    }
+
+    private static List<Case> latestFirst(Map<Case, MissingRows> found) {
+        return found.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(MissingRows::firstPosition).reversed()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** What release 0.3.0 had rescued must go at once, since a node that goes back would store it again. */
+    private static boolean needsRecheck(Collection<MissingRows> sent) {
+        return sent.stream().anyMatch(MissingRows::hasCommittedRows)
+                && sent.stream().allMatch(missing -> missing.history().isOneLog());
     }
 
     private @Nullable String leftOver(MissingRows missing, Resending sending) {
@@ -336,6 +396,14 @@ final class ShardQuarantine {
         return loop.blocking(() -> folders.setAside(drop)).thenApply(aside -> {
             each.drop = aside;
             LOG.error("{} may lack confirmed rows, which are set aside in {}", shard, folderOf(each));
+            return Done.DONE;
+        });
+    }
+
+    private CompletableFuture<Done> keepUntil(Case each, long untilMs) {
+        Drop drop = each.drop;
+        return loop.blocking(() -> folders.keepUntil(drop, untilMs)).thenApply(kept -> {
+            each.drop = kept;
             return Done.DONE;
         });
     }

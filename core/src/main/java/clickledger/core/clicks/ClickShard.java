@@ -249,7 +249,7 @@ public final class ClickShard implements Replica {
             case StoreAttempts store -> writes.store(store);
 
             case StoreVerdicts store -> writes.store(store);
-            case ResendStories resend -> resent.store(resend.rows());
+            case ResendStories resend -> resent.store(resend);
             case RescuedAttempts _, RescuedVerdicts _ -> resent.storeOfOlderRelease(ResendStories.rowsOf(request));
             case AdvanceClock advance -> leader.advance(advance);
             case Query<?> query -> queries.run(query.caller(), () -> handle(query.request()));

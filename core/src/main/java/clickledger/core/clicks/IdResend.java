@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,16 +155,22 @@ public final class IdResend implements IdHistory.Seeker {
         return plan;
     }
 
+    /** Stores nothing, and lists all rows unless the shard counts the id as if they had not been lost. */
+    Plan compare() {
+        Plan plan = new Plan();
+        if (hasTooMany || !agree(unlost(this::mayBeCopy), after(plan, 0), Set.of())) {
+            plan.listed().addAll(lost.keySet());
+        }
+        return plan;
+    }
+
     /** It first tries the verdicts as they were, so that their sender's repeats are still duplicates. */
     private Plan replay(long nowMs, boolean mayBackfill) {
         Plan none = new Plan(new TreeMap<>(), new HashSet<>(lost.keySet()));
         if (hasTooMany || lost.isEmpty()) {
             return none;
         }
-        IdOutcome whole =
-                new IdOutcome(Stream.concat(kept.values().stream().filter(row -> !isCopy(row)), lost.values().stream())
-                        .sorted(Comparator.comparingLong(StampedRow::stampMs))
-                        .toList());
+        IdOutcome whole = unlost(this::isCopy);
         for (boolean isStrict : List.of(false, true)) {
             Plan plan = new Plan();
             Map<Charge, Long> timesMs = planClicks(plan, whole, nowMs, mayBackfill);
@@ -174,10 +181,23 @@ public final class IdResend implements IdHistory.Seeker {
             if (Stream.of(nowMs, nowMs + MARGIN_MS)
                     .allMatch(stampMs -> agree(whole, after(plan, stampMs), leftWaiting))) {
                 listLinks(plan, nowMs);
+                if (kept.values().stream().anyMatch(this::mayBeCopy)
+                        && !agree(unlost(this::mayBeCopy), after(plan, nowMs), leftWaiting)) {
+                    lost.keySet().stream()
+                            .filter(place -> !plan.stores().containsKey(place))
+                            .forEach(plan.listed()::add);
+                }
                 return plan;
             }
         }
         return none;
+    }
+
+    /** The id as if nothing had been lost, and so nothing sent again. */
+    private IdOutcome unlost(Predicate<StampedRow> isResent) {
+        return new IdOutcome(Stream.concat(kept.values().stream().filter(isResent.negate()), lost.values().stream())
+                .sorted(Comparator.comparingLong(StampedRow::stampMs))
+                .toList());
     }
 
     /** Lists the retries whose repeats could be billed, or by whose time a void would find no click. */
@@ -214,6 +234,19 @@ public final class IdResend implements IdHistory.Seeker {
                             && original.stampMs() < row.stampMs()
                             && attempt.equals(first.backfill() == null ? first.backfilledAs(BACKFILL_NAME) : first);
                 });
+    }
+
+    /** An ordinary copy looks like its sender's repeat. So it changes no plan, but the id is listed if its new stamp has mattered. */
+    private boolean mayBeCopy(StampedRow row) {
+        Attempt attempt = row.attempt();
+        return isCopy(row)
+                || (attempt != null
+                        && keptAttempts.stream()
+                                .anyMatch(stored -> stored.decision() == Decision.CLICK
+                                        && rowOf(stored).equals(row))
+                        && lost.values().stream()
+                                .anyMatch(original ->
+                                        original.stampMs() < row.stampMs() && attempt.equals(original.attempt())));
     }
 
     /**

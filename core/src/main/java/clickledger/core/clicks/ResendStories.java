@@ -10,9 +10,15 @@ import java.util.stream.IntStream;
 /**
  * Stores again what a lost history has of some ids: all rows of each, in their order. A row that is not needed is answered as a duplicate,
  * and one that is left to an operator as ambiguous. It is safe to repeat.
+ *
+ * @param onlyCompares whether it stores nothing, and only lists the ids that count otherwise than with no loss
  */
 @Format(value = "click.resend-stories", since = 4)
-public record ResendStories(List<Row> rows) implements Request<Stored> {
+public record ResendStories(List<Row> rows, boolean onlyCompares) implements Request<Stored> {
+    public ResendStories(List<Row> rows) {
+        this(rows, false);
+    }
+
     /**
      * One row of the lost history.
      *

@@ -40,9 +40,10 @@ final class ResentRows {
     }
 
     /** It reads behind a barrier, since a deposed leader must not say that the shard has a row. */
-    CompletableFuture<Stored> store(List<ResendStories.Row> rows) {
+    CompletableFuture<Stored> store(ResendStories request) {
+        List<ResendStories.Row> rows = request.rows();
         return context.readBarrier()
-                .thenCompose(_ -> noteLostMisses(rows))
+                .thenCompose(_ -> noteLostMisses(request.onlyCompares() ? List.of() : rows))
                 .thenCompose(_ -> {
                     List<IdResend> ids = byId(rows, new MissedVoids(machine.verdictOutlook()));
                     Function<String, VerdictStory> stories = machine.verdictStories();
@@ -54,7 +55,7 @@ final class ResentRows {
                     return searches.run(
                             Query.CLUSTER,
                             _ -> ids.stream()
-                                    .map(id -> id.plan(nowMs, mayBackfill))
+                                    .map(id -> request.onlyCompares() ? id.compare() : id.plan(nowMs, mayBackfill))
                                     .toList());
                 }))
                 .thenCompose(plans -> carryOut(plans, rows.size()));
@@ -63,7 +64,7 @@ final class ResentRows {
     /** A node of 0.4.0 or before sends an id's rows piecemeal, and so they can be judged only if they are its log's last write. */
     CompletableFuture<Stored> storeOfOlderRelease(List<ResendStories.Row> rows) {
         return rows.stream().noneMatch(ResendStories.Row::committed)
-                ? store(rows)
+                ? store(new ResendStories(rows))
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "this node needs a newer release to send these rows; upgrade it, and resend"));

@@ -89,7 +89,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                                 .toList(),
                         store.onlyIfNew());
             case RescuedVerdicts store -> new RescuedVerdicts(at(places, store.rows()), store.committed());
-            case ResendStories store -> new ResendStories(at(places, store.rows()));
+            case ResendStories store -> new ResendStories(at(places, store.rows()), store.onlyCompares());
             default -> throw new IllegalArgumentException(write + " is no write");
         };
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
@@ -400,6 +401,28 @@ class ResentRowsTest {
                 .containsExactly(ItemStatus.ACCEPTED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, AMBIGUOUS", "23, DUPLICATE", "45, DUPLICATE"})
+    void aClickIsListedLaterIfItsNewStampHasHiddenAnother(int laterHour, ItemStatus expected) {
+        loser.store(click(at(0)));
+        winner.advanceTo(at(20));
+        rescue();
+        winner.advanceTo(at(laterHour));
+        winner.store(click(at(laterHour)));
+
+        assertThat(compare()).containsExactly(expected);
+        assertThat(rescue()).containsExactly(expected);
+    }
+
+    @Test
+    void aComparisonStoresNothing() {
+        loser.store(click(at(0)));
+        loser.settle();
+
+        assertThat(compare()).containsExactly(ItemStatus.AMBIGUOUS);
+        assertThat(winner.netClicks()).isZero();
+    }
+
     @Test
     void aRetractionInTheLastWriteIsNotTakenForAMissFromBeforeItsVoid() {
         loser.store(click(at(0)));
@@ -543,6 +566,11 @@ class ResentRowsTest {
 
     private List<ItemStatus> rescue() {
         return LoneShard.statuses(winner.call(loser.resendFrom(sharedEntries)));
+    }
+
+    private List<ItemStatus> compare() {
+        return LoneShard.statuses(
+                winner.call(new ResendStories(loser.resendFrom(sharedEntries).rows(), true)));
     }
 
     private static Attempt click(long eventTimeMs) {

@@ -67,6 +67,27 @@ class ResentStoriesTest {
         assertThat(loseAndResend(seed, ResentStoriesTest::plainStory, HOURS)).isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsIfTheyGoOnAfterTheResend(int seed) {
+        assertThat(resendAmid(seed, ResentStoriesTest::anyStory)).hasSizeLessThan(IDS / 2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norIsAClickListedLaterWhoseRetriesAreUnchangedAndWhoseVoidHasItsTime(int seed) {
+        assertThat(resendAmid(seed, ResentStoriesTest::carefulStory)).isEmpty();
+    }
+
+    private static List<Step> carefulStory(Random random) {
+        List<Step> steps = plainStory(random);
+        Integer time = steps.getFirst().eventHour();
+        return steps.stream()
+                .map(step ->
+                        new Step(step.hour(), step.kind(), step.kind() == Kind.RETRACT ? null : time, step.verdictId()))
+                .toList();
+    }
+
     private static List<Step> anyStory(Random random) {
         List<Step> steps = new ArrayList<>();
         List<Integer> times = new ArrayList<>();
@@ -113,26 +134,14 @@ class ResentStoriesTest {
         Random random = new Random(seed);
         IntStream.range(0, IDS).forEach(id -> stories.put("c" + id, story.apply(random)));
         int cutHour = random.nextInt(lossHour);
-        // The winner's ledgers begin empty, so the shared log must not call any batch delivered.
-        loser.ledgers.forEach(ledger -> ledger.away = true);
-        play(loser, 0, cutHour, lossHour);
-        winner.log.addAll(loser.log);
-        winner.rebuild();
-        int sharedEntries = loser.log.size();
-        play(loser, cutHour, lossHour, lossHour);
-        List<ResendStories.Row> rows = loser.resendFrom(sharedEntries).rows();
-        play(loser, lossHour, HOURS, lossHour);
+        List<ResendStories.Row> rows = lose(cutHour, lossHour);
         play(winner, lossHour, HOURS, lossHour);
         Set<String> everListed = new HashSet<>();
         int hour = HOURS;
         for (int resends = 0; resends < 3; resends++) {
             hour += random.nextInt(30);
             winner.advanceTo(at(hour));
-            List<ItemStatus> statuses = LoneShard.statuses(winner.call(new ResendStories(rows)));
-            Set<String> listed = new HashSet<>();
-            IntStream.range(0, rows.size())
-                    .filter(place -> statuses.get(place) == ItemStatus.AMBIGUOUS)
-                    .forEach(place -> listed.add(rows.get(place).lost().clickId()));
+            Set<String> listed = listedBy(new ResendStories(rows));
             stories.forEach((id, steps) -> {
                 if (!listed.contains(id)) {
                     // A sender's repeat after the loss may stand in for a click, with another time.
@@ -147,6 +156,57 @@ class ResentStoriesTest {
             everListed.addAll(listed);
         }
         return everListed;
+    }
+
+    /** Gives the ids that the resend listed, or the comparison after all rows. A repeat of the resend must list the wrong ones too. */
+    private Set<String> resendAmid(int seed, Function<Random, List<Step>> story) {
+        Random random = new Random(seed);
+        IntStream.range(0, IDS).forEach(id -> stories.put("c" + id, story.apply(random)));
+        int cutHour = random.nextInt(30);
+        int lossHour = cutHour + random.nextInt(1, 20);
+        int resendHour = lossHour + random.nextInt(20);
+        List<ResendStories.Row> rows = lose(cutHour, lossHour);
+        play(winner, lossHour, resendHour, lossHour);
+        winner.advanceTo(at(resendHour));
+        Set<String> atOnce = listedBy(new ResendStories(rows));
+        play(winner, resendHour, HOURS, lossHour);
+
+        List<String> wrong = rows.stream()
+                .map(row -> row.lost().clickId())
+                .filter(id -> !atOnce.contains(id)
+                        && billed(winner, id).size() != billed(loser, id).size())
+                .toList();
+        Set<String> listed = listedBy(new ResendStories(rows, true));
+        Set<String> listedByARepeat = listedBy(new ResendStories(rows));
+        assertThat(wrong)
+                .filteredOn(id -> !listed.contains(id) || !listedByARepeat.contains(id))
+                .map(stories::get)
+                .as("lost from %s to %s, and resent at %s", cutHour, lossHour, resendHour)
+                .isEmpty();
+        listed.addAll(atOnce);
+        return listed;
+    }
+
+    /** Gives the lost rows. The loser plays the stories to their end. */
+    private List<ResendStories.Row> lose(int cutHour, int lossHour) {
+        // The winner's ledgers begin empty, so the shared log must not call any batch delivered.
+        loser.ledgers.forEach(ledger -> ledger.away = true);
+        play(loser, 0, cutHour, lossHour);
+        winner.log.addAll(loser.log);
+        winner.rebuild();
+        int sharedEntries = loser.log.size();
+        play(loser, cutHour, lossHour, lossHour);
+        List<ResendStories.Row> rows = loser.resendFrom(sharedEntries).rows();
+        play(loser, lossHour, HOURS, lossHour);
+        return rows;
+    }
+
+    private Set<String> listedBy(ResendStories request) {
+        List<ItemStatus> statuses = LoneShard.statuses(winner.call(request));
+        return IntStream.range(0, statuses.size())
+                .filter(place -> statuses.get(place) == ItemStatus.AMBIGUOUS)
+                .mapToObj(place -> request.rows().get(place).lost().clickId())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private void play(LoneShard shard, int fromHour, int endHour, int lossHour) {
