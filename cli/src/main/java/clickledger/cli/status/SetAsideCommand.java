@@ -42,6 +42,12 @@ public final class SetAsideCommand {
                         "stored %d rows again; %d were known, %d too old to bill, %d left out",
                         sum(ended, "stored"), sum(ended, "known"), sum(ended, "too_old"), sum(ended, "left_out"));
                 print(ended, output);
+                ended.get("nodes")
+                        .valueStream()
+                        .filter(SetAsideCommand::hasUnsentRows)
+                        .forEach(node -> output.line(
+                                "node %s restarted amid its resend, or has set rows aside since; these numbers may lack some that it stored; repeat the command",
+                                node.get("id")));
                 if (!allAnswered(begun) || !allAnswered(ended)) {
                     output.line(
                             "these numbers may lack a node that did not answer, and its resend may go on; repeat the command");
@@ -102,6 +108,11 @@ public final class SetAsideCommand {
             }
         }
         return awaits;
+    }
+
+    /** A resend that has ended gives a reason for each folder that it leaves. */
+    private static boolean hasUnsentRows(JsonNode node) {
+        return node.path("report").path("items").valueStream().anyMatch(item -> !item.hasNonNull("problem"));
     }
 
     private static boolean allChecked(JsonNode view) {

@@ -33,6 +33,15 @@ class SetAsideCommandTest {
         assertThat(printed.toString()).contains("node 1 could not be asked", "these numbers may lack a node");
     }
 
+    @Test
+    void aNodeThatRestartsAmidItIsNamed() throws IOException {
+        String restarted =
+                view(false, 0).replace("[]", "[{\"id\": 7, \"shard\": \"click-0\", \"folder\": \"f\", \"rows\": 300}]");
+
+        assertThat(resend(restarted, List.of(view(true, 5), SILENT, restarted))).isOne();
+        assertThat(printed.toString()).contains("node 1 restarted amid its resend", "repeat the command");
+    }
+
     private static String view(boolean isResending, int stored) {
         return """
                 {"nodes": [{"id": 1, "report": {"items": [], "unchecked": 0, "resending": %b,
