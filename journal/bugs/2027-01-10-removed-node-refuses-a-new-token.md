@@ -1,4 +1,4 @@
-# A node that was just removed answers a new token with 401 (open)
+# A node that was just removed answered a new token with 401
 
 **Found by** [the check of every promise](../measurements/check-of-every-promise-and-passed-marks.md), once, and repeated by the independent check of the last leads. Both were made by a model.
 
@@ -17,8 +17,18 @@ Wherever it answered 401 or honoured the revoked token, `unreached_nodes` did no
 
 **What it costs.** Nothing confirmed is lost. A sender gives up on 401, so one that still has the removed node's address can drop a batch.
 
-**Cause.** `TokenRoutes.tellAllNodes` goes by the roster. A node that has left it serves until it hears of that, and for 10 s after its last poll calls an unknown token wrong.
+**Cause.** `TokenRoutes.tellAllNodes` goes by the roster. A node that has left it serves until it hears of that, and for 10 s after its last poll called an unknown token wrong.
+By the code, the same held for a replaced machine, and for an added node that the teller had yet to hear of.
 
-**A mend, not tried.** Count a node as unreached for 10 s after it has left the roster, so that a creation outlasts its certainty.
+**Fix.** A 401 no longer rests on who was told. A request whose token has the right form and is unknown waits for a read of the control shard that begins after it came (`TokenCache.check`).
+If that read fails, as it does on a removed machine, or brings the token, the answer is 503. The body is dropped meanwhile, as for a signed token.
 
-**Test.** None is marked as expected to fail. The script is `known-issues/operator/removed_node_refuses_a_new_token.py` in the system tests' resources.
+Asking was [once rejected](2027-01-07-new-token-called-wrong.md) because strangers could load the control shard. So all such requests of 50 ms share one read (`SharedRead`), which makes at most 20 a second from a node.
+A creation still waits 10 s for an unreached node, which may run 0.4.0. A removed machine that runs 0.4.0 keeps the bug.
+
+**What lost.** Counting a node as unreached for 10 s after it has left the roster. A teller that has just started doesn't know when that was, and a leader that is late with the roster renews the 10 s.
+
+**Cost.** A false token's 401 takes about 50 ms, and is 503 at once when the control shard loses its leader, not after 10 s. On the click path, each request hashes its token once more. That was not timed.
+
+**Tests.** `TokenRoutesTest.aNodeThatNobodyTellsOfANewTokenAsksBeforeItCallsItWrong` failed without the fix. `TokenCacheTest.unknownTokensShareAReadThatBeginsAfterTheyCame` holds the order and the bound.
+On four real nodes, the paused and removed one answered 8 of 8 requests with 401, in two runs. With the fix all were 503, and a false token still got 401.

@@ -29,12 +29,12 @@ public interface Authenticator {
         return identify(token);
     }
 
-    /** Whether identifying it would take too long for a network thread, until it has passed {@link #check}. Such a token may only read. */
+    /** Whether identifying it would take too long for a network thread, until it has passed {@link #check}. Its request's body is dropped. */
     default boolean needsCheck(String token) {
         return false;
     }
 
-    /** Does that work on another thread, unless nobody waits for it by then. Fails with a {@link Problem} if the token is false. */
+    /** Does that work on another thread, unless nobody waits for it by then. May fail with a {@link Problem}. */
     default CompletableFuture<Done> check(String token, BooleanSupplier isAbandoned) {
         return CompletableFuture.completedFuture(Done.DONE);
     }

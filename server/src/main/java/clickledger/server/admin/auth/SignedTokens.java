@@ -112,11 +112,14 @@ public final class SignedTokens implements Authenticator, AutoCloseable {
 
     @Override
     public boolean needsCheck(String token) {
-        return isSigned(token) && !keys().remembers(token);
+        return isSigned(token) ? !keys().remembers(token) : ordinary.needsCheck(token);
     }
 
     @Override
     public CompletableFuture<Done> check(String token, BooleanSupplier isAbandoned) {
+        if (!isSigned(token)) {
+            return ordinary.check(token, isAbandoned);
+        }
         try {
             PortalKeys.parse(token);
             return CompletableFuture.supplyAsync(

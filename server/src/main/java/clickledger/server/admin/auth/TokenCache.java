@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
 
     private final SeenTokensFile file;
     private final CutOffTime cutOff;
+    private final SharedRead forUnknownTokens;
     private volatile SeenOperators operatorsAtStart;
 
     /**
@@ -131,6 +133,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         this.worker = worker;
         this.nodes = nodes;
         cutOff = new CutOffTime(config.folder(), worker);
+        forUnknownTokens = new SharedRead(worker, this::follow);
         confirmedMs = worker.elapsedMs() - FRESH_MS;
         this.shards = shards;
         this.config = config;
@@ -215,6 +218,40 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return copy.isLoaded();
     }
 
+    /** A sender gives up on 401, and nobody tells a node of a new token if it is not in the teller's roster. So it asks first. */
+    @Override
+    public boolean needsCheck(String token) {
+        if (!Secrets.couldBeOne(token)) {
+            return false;
+        }
+        byte[] sha256 = Secrets.sha256(token);
+        ByteBuffer hash = ByteBuffer.wrap(sha256);
+        return !copy.has(hash)
+                && !hash.equals(adminHash)
+                && !operatorsAtStart.namesBySha256().containsKey(HexFormat.of().formatHex(sha256));
+    }
+
+    /** Succeeds only if the control shard doesn't know the token either, since the request's body is gone. */
+    @Override
+    public CompletableFuture<Done> check(String token, BooleanSupplier isAbandoned) {
+        if (!isFresh(copy)) {
+            return CompletableFuture.failedFuture(cannotTell());
+        }
+        return forUnknownTokens.next().handle((_, failure) -> {
+            if (failure != null) {
+                throw cannotTell();
+            }
+            if (!needsCheck(token)) {
+                throw Problem.unavailable("this node has only just heard of the token; send the request again");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private boolean isFresh(TokenCopy known) {
+        return known.isLoaded() && worker.elapsedMs() - confirmedMs < FRESH_MS;
+    }
+
     @Override
     public @Nullable Caller identify(String token) {
         return lookUpUnless(cutOff.isAMinute(), token);
@@ -258,7 +295,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         if (caller == null
                 && Secrets.couldBeOne(token)
                 && !known.revokedNames.containsKey(hash)
-                && (!loaded || worker.elapsedMs() - confirmedMs >= FRESH_MS)) {
+                && (!loaded || !isFresh(known))) {
             throw cannotTell();
         }
         Long expiresAtMs = caller == null ? null : known.expiresAtMs.get(hash);

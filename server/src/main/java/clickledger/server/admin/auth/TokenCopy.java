@@ -119,6 +119,11 @@ final class TokenCopy {
                 : callers.containsKey(hash) || suspended.containsKey(hash);
     }
 
+    /** The order is that in which a token moves, so none is missed on its way. */
+    boolean has(ByteBuffer hash) {
+        return suspended.containsKey(hash) || callers.containsKey(hash) || revokedNames.containsKey(hash);
+    }
+
     boolean hasRevoked(String sha256) {
         return revokedNames.containsKey(hashOf(sha256));
     }

@@ -157,7 +157,7 @@ public final class TokenRoutes {
         return endMs;
     }
 
-    /** A sender gives up on 401, so nobody gets the secret while a node that missed it would give that answer. */
+    /** A sender gives up on 401, so nobody gets the secret while a node of release 0.4.0 that missed it would give that answer. */
     private CompletableFuture<List<Integer>> tellOrOutlastAllNodes() {
         CompletableFuture<?> doubted = cache.awaitOthersDoubt();
         return tellAllNodes()

@@ -70,6 +70,7 @@ class TokenCacheTest {
 
     /** A worker whose time passes only when the test says so. The test polls. */
     private static final class Clocked implements TokenCache.Worker {
+        final Queue<Runnable> scheduled = new ArrayDeque<>();
         long nowMs;
 
         @Override
@@ -78,7 +79,9 @@ class TokenCacheTest {
         }
 
         @Override
-        public void schedule(long delayMs, Runnable task) {}
+        public void schedule(long delayMs, Runnable task) {
+            scheduled.add(task);
+        }
 
         @Override
         public long elapsedMs() {
@@ -458,6 +461,39 @@ class TokenCacheTest {
 
     private static Token token(Token.Act revoked) {
         return new Token("edge", Role.INGEST, null, HexFormat.of().formatHex(Secrets.sha256(SECRET)), ACT, revoked);
+    }
+
+    @Test
+    void unknownTokensShareAReadThatBeginsAfterTheyCame() throws IOException {
+        Clocked worker = openClocked(List::of);
+        List<CompletableFuture<Changes>> answers = new ArrayList<>();
+        shards.on(ReadChanges.class, (_, _) -> {
+            answers.add(new CompletableFuture<>());
+            return answers.getLast();
+        });
+        List<CompletableFuture<Done>> flood = Stream.generate(() -> cache.check(Secrets.create(), () -> false))
+                .limit(100)
+                .toList();
+        worker.scheduled.remove().run();
+        assertThat(worker.scheduled).isEmpty();
+
+        CompletableFuture<Done> late = cache.check(SECRET, () -> false);
+        answers.getFirst().complete(new Changes(List.of(), 0, false));
+
+        assertThat(flood).allSatisfy(check -> assertThat(check).isCompleted());
+        assertThat(late).isNotDone();
+        worker.scheduled.remove().run();
+        answers.get(1).complete(new Changes(List.of(token(null)), 1, false));
+        assertThat(late.exceptionNow()).hasMessageContaining("send the request again");
+        assertThat(cache.needsCheck(SECRET)).isFalse();
+    }
+
+    private Clocked openClocked(Supplier<List<NodeView>> views) throws IOException {
+        cache.close();
+        Clocked worker = new Clocked();
+        cache = new TokenCache(shards, views, shards.tokenConfig(configDir, adminToken, false), worker);
+        cache.refresh().join();
+        return worker;
     }
 
     @Test

@@ -8,6 +8,7 @@ import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.replica.Refusal;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.server.http.FakeCluster;
@@ -17,6 +18,7 @@ import clickledger.testkit.LoneControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -24,12 +26,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A token's life over HTTP, with the real table behind the routes and the cache. */
 @Tag("slow")
 class TokenRoutesTest {
     private static final long END_MS = FakeCluster.NOW_MS + 3_600_000;
+    private static final String CLICK = """
+            [{"click_id": "c", "advertiser_id": 1, "ad_id": 1, "event_time": %d, "cost_micros": 5}]""".formatted(FakeCluster.NOW_MS);
 
     private final LoneControl control = new LoneControl(FakeCluster.SPEC) {
         @Override
@@ -239,6 +244,28 @@ class TokenRoutesTest {
             String secret = secretOf("edge", "ingest");
 
             assertThatThrownBy(() -> cutOff.identify(secret)).hasMessageContaining("can't reach the control shard");
+        }
+    }
+
+    /** It stands for a node that was removed, replaced or added, and so is not in the teller's roster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatNobodyTellsOfANewTokenAsksBeforeItCallsItWrong(boolean isShutOut) {
+        try (FakeCluster untold = new FakeCluster()) {
+            AtomicBoolean hears = new AtomicBoolean();
+            untold.on(TokenRequests.ReadChanges.class, (_, read) -> {
+                if (!hears.get()) {
+                    throw new Refusal(Refusal.Code.UNAVAILABLE, "node 4 has been removed from the cluster");
+                }
+                return control.ask(read);
+            });
+            TestClient edge = untold.client().as(secretOf("edge", "ingest"));
+            hears.set(!isShutOut);
+
+            assertThat(edge.post("/v1/clicks", CLICK).status()).isIn(isShutOut ? List.of(503) : List.of(200, 503));
+            assertThat(edge.post("/v1/clicks", CLICK).status()).isEqualTo(isShutOut ? 503 : 200);
+            assertThat(edge.as(Secrets.create()).post("/v1/clicks", CLICK).status())
+                    .isEqualTo(isShutOut ? 503 : 401);
         }
     }
 
