@@ -32,3 +32,17 @@ A creation still waits 10 s for an unreached node, which may run 0.4.0. A remove
 
 **Tests.** `TokenRoutesTest.aNodeThatNobodyTellsOfANewTokenAsksBeforeItCallsItWrong` failed without the fix. `TokenCacheTest.unknownTokensShareAReadThatBeginsAfterTheyCame` holds the order and the bound.
 On four real nodes, the paused and removed one answered 8 of 8 requests with 401, in two runs. With the fix all were 503, and a false token still got 401.
+
+## The revoked token
+
+A machine that is paused or cut off can't know of its removal. It could be sure only by asking before each request, which would stop all clicks whenever the control shard has no leader.
+So it honours tokens as any unreached node does, and the others refuse whatever it passes on. The fault was that the answer didn't name it.
+
+**Fix.** Each node notes the machines that leave its roster (`FormerMachines`). A revocation lists them for the hour in which a node that is cut off honours tokens.
+It can't call them, so it also lists one that has heard or is switched off, and a replaced node whose new machine has answered.
+
+**Tests.** `TokenRoutesTest.aRevocationNamesANodeThatWasJustRemoved` failed without the fix, and `TokenCacheTest.aRemovedOrReplacedMachineIsNamedForAsLongAsItMayHonourTokens` covers the rest.
+On the real nodes, `unreached_nodes` was empty before and named node 4 after. A replacement was not run there.
+
+**Still open.** The note is in memory, so a node that has started since doesn't name the machine. To mend that for added nodes too, the roster would need the time of each removal, which changes its format.
+`TokenCacheTest.aRemovedMachineIsNamedAfterARestartToo` is expected to fail.

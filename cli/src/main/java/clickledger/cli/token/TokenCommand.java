@@ -176,7 +176,9 @@ public final class TokenCommand {
     private static void warnOfUnreached(JsonNode change, Output output) {
         JsonNode nodes = change.get("unreached_nodes");
         if (!nodes.isEmpty()) {
-            output.progress("nodes %s did not answer; they will learn of this once they reach the others", nodes);
+            output.progress(
+                    "nodes %s, or their former machines, did not answer; they will learn of this once they reach the others",
+                    nodes);
         }
     }
 

@@ -17,6 +17,9 @@ final class CutOffTime {
     /** The longest that is told apart. */
     private static final long MOST_MINUTES = 60;
 
+    /** After a cut, with a minute to spare. */
+    static final long ALL_TOKENS_END_MS = (MOST_MINUTES + 1) * MINUTE_MS;
+
     private static final String FILE = "seen-cut-off";
     private static final int FORMAT = 1;
 

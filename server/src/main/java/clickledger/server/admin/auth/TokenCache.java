@@ -75,6 +75,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     private final SeenTokensFile file;
     private final CutOffTime cutOff;
     private final SharedRead forUnknownTokens;
+    private final FormerMachines former;
     private volatile SeenOperators operatorsAtStart;
 
     /**
@@ -134,6 +135,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         this.nodes = nodes;
         cutOff = new CutOffTime(config.folder(), worker);
         forUnknownTokens = new SharedRead(worker, this::follow);
+        former = new FormerMachines(nodes, worker::elapsedMs);
         confirmedMs = worker.elapsedMs() - FRESH_MS;
         this.shards = shards;
         this.config = config;
@@ -150,6 +152,7 @@ public final class TokenCache implements Authenticator, AutoCloseable {
     public void poll() {
         cutOff.countUnless(hearsControlStandStill());
         cutOff.save();
+        former.look();
         Futures.whenDone(
                 follow().thenCompose(_ -> passOnLostRevocations())
                         .thenCompose(_ -> passOnAdminRevocation())
@@ -211,6 +214,11 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         CompletableFuture<Done> passed = new CompletableFuture<>();
         worker.schedule(FRESH_MS, () -> passed.complete(Done.DONE));
         return passed;
+    }
+
+    /** The nodes whose removed or replaced machines may still honour a token that is revoked now. */
+    List<Integer> formerNodes() {
+        return former.nodes();
     }
 
     /** Whether it is filled. */

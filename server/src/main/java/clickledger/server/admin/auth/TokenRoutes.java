@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret is shown once, by the node that made it, and goes nowhere else. */
@@ -50,6 +51,7 @@ public final class TokenRoutes {
     /** The nodes in {@code unreachedNodes} learn of the change within seconds of reaching the control shard. */
     record CreatedToken(String token, @JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
 
+    /** Its {@code unreachedNodes} also has those of the {@link FormerMachines}. */
     record RevokedToken(@JsonUnwrapped TokenInfo info, List<Integer> unreachedNodes) {}
 
     record AcceptedTokens(List<Integer> unreachedNodes) {}
@@ -172,8 +174,15 @@ public final class TokenRoutes {
         return node.ask(
                         ShardId.CONTROL,
                         new TokenRequests.Revoke(name, call.caller().name(), adminSha256))
-                .thenCompose(token ->
-                        tellAllNodes().thenApply(unreached -> new RevokedToken(info(token, false), unreached)));
+                .thenCompose(token -> tellAllNodes()
+                        .thenApply(unreached -> new RevokedToken(info(token, false), withFormer(unreached))));
+    }
+
+    private List<Integer> withFormer(List<Integer> unreached) {
+        return Stream.concat(unreached.stream(), cache.formerNodes().stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private CompletableFuture<Tokens> list(Call call) {

@@ -488,6 +488,38 @@ class TokenCacheTest {
         assertThat(cache.needsCheck(SECRET)).isFalse();
     }
 
+    @Test
+    void aRemovedOrReplacedMachineIsNamedForAsLongAsItMayHonourTokens() throws IOException {
+        List<NodeView> roster = new ArrayList<>(heard(true, 1, 2, 3));
+        Clocked worker = openClocked(() -> roster);
+        cache.poll();
+        roster.removeLast();
+        roster.set(0, new NodeView(new Member(1, "moved", "", ""), Peers.State.READY, List.of()));
+        roster.set(1, new NodeView(new Member(2, "", "", "", 1), Peers.State.READY, List.of()));
+        cache.poll();
+
+        worker.nowMs += 3_600_000;
+        assertThat(cache.formerNodes()).containsExactlyInAnyOrder(2, 3);
+        worker.nowMs += 120_000;
+        assertThat(cache.formerNodes()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the removed nodes that a restarted one names")
+    void aRemovedMachineIsNamedAfterARestartToo() throws IOException {
+        List<NodeView> roster = new ArrayList<>(heard(true, 1, 2, 3));
+        openClocked(() -> roster);
+        cache.poll();
+        roster.removeLast();
+        cache.poll();
+
+        openClocked(() -> roster);
+
+        assertThat(cache.formerNodes())
+                .as("the removed nodes that a restarted one names")
+                .containsExactly(3);
+    }
+
     private Clocked openClocked(Supplier<List<NodeView>> views) throws IOException {
         cache.close();
         Clocked worker = new Clocked();

@@ -234,6 +234,20 @@ class TokenRoutesTest {
     }
 
     @Test
+    void aRevocationNamesANodeThatWasJustRemoved() {
+        secretOf("edge", "ingest");
+        List<Peers.NodeView> staying = cluster.nodes;
+        cluster.nodes = List.of(staying.getFirst(), FakeCluster.node(4, Peers.State.DOWN, false));
+        revoke(admin, "edge");
+
+        cluster.nodes = staying;
+
+        assertThat(revoke(admin, "edge").json().get("unreached_nodes").values())
+                .map(JsonNode::asInt)
+                .containsExactly(4);
+    }
+
+    @Test
     void aNodeThatHasNotHeardOfANewTokenDoesNotCallItWrong(@TempDir Path configDir) throws IOException {
         cluster.nodes =
                 List.of(FakeCluster.node(1, Peers.State.READY, true), FakeCluster.node(2, Peers.State.DOWN, false));
