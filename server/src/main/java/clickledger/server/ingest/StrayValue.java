@@ -28,6 +28,8 @@ public enum StrayValue {
     UNDOING("retract retracted retraction unvoid undo revert reverted reinstate reinstated"),
     /** A void reverses a charge, so this speaks only against a credit. */
     REVERSAL("reverse reversed reversal"),
+    /** It takes a finding back. A credit may be withdrawn as cash, so this speaks only against a void. */
+    WITHDRAWAL(""),
     /** It finds for the click. */
     ACQUITTAL("notfraud nofraud falsepositive"),
     /** A flag that clears the click of one fault, as {@code "ivt": false} does. It may have another. */
@@ -63,11 +65,6 @@ public enum StrayValue {
     /** Programs write a time that is not set as one in the year 1, 1970 or 9999. */
     private static final Pattern NO_DATE = Pattern.compile("([01]\\d|99)\\d\\d-");
 
-    private static final Pattern NAME_OF_RETRACTION = Pattern.compile("retract(ed|ion)(at|on|date|time)?");
-
-    /** A date of this century, with any time of day, or epoch seconds or milliseconds. */
-    private static final Pattern RECENT_TIME = Pattern.compile("20\\d\\d-\\d\\d-\\d\\d.{0,25}|[12]\\d{9}(\\d{3})?");
-
     /** As the name of a number, these mean other things, such as a conversion rate. */
     private static final Set<String> ABBREVIATIONS = Set.of("c", "d", "cr", "db");
 
@@ -75,6 +72,7 @@ public enum StrayValue {
     private static final Set<String> HONEST = Set.of("valid", "legit", "legitimate", "clean", "genuine", "human");
 
     private static final Set<String> FINDINGS = Set.of("verdict", "decision", "classification", "label", "outcome");
+    private static final Set<String> STANDINGS = Set.of("status", "state", "verdictstatus", "voidstatus");
     private static final Set<String> GUILT = Set.of("fraud", "fraudulent", "invalid", "ivt");
 
     /** These convict if they are set, but a click that is none of them is not cleared by that. */
@@ -102,8 +100,9 @@ public enum StrayValue {
 
     /** The text is a string's content, or how a number or a boolean is written. */
     public static StrayValue of(String name, String text) {
-        if (isTimeOfRetraction(name, text)) {
-            return UNDOING;
+        String key = word(name);
+        if (Withdrawals.isTimeOfOne(key, text)) {
+            return key.contains("retract") ? UNDOING : WITHDRAWAL;
         }
         if (text.isEmpty() || text.length() > MAX_CHARACTERS || name.equalsIgnoreCase("note")) {
             return NOTE;
@@ -121,12 +120,6 @@ public enum StrayValue {
         return side == CREDIT || side == CHARGE || meaning == NOTE ? side : meaning;
     }
 
-    private static boolean isTimeOfRetraction(String name, String text) {
-        return name.regionMatches(true, 0, "retract", 0, "retract".length())
-                && NAME_OF_RETRACTION.matcher(word(name)).matches()
-                && RECENT_TIME.matcher(text).matches();
-    }
-
     private static StrayValue ofWord(String name, String text, String word) {
         if (!word.isEmpty() && Character.isDigit(word.charAt(0))) {
             return ofNumber(name, text.strip(), word);
@@ -136,6 +129,9 @@ public enum StrayValue {
         }
         if (HONEST.contains(word) && FINDINGS.contains(subject(name))) {
             return ACQUITTAL;
+        }
+        if (Withdrawals.WORDS.contains(word) && namesAStanding(subject(name))) {
+            return WITHDRAWAL;
         }
         if (word.equals("-") && !namesASign(subject(name))) {
             return NOTE;
@@ -166,6 +162,10 @@ public enum StrayValue {
         };
     }
 
+    private static boolean namesAStanding(String subject) {
+        return FINDINGS.contains(subject) || STANDINGS.contains(subject);
+    }
+
     /** Elsewhere a dash stands for an empty value. */
     private static boolean namesASign(String subject) {
         return subject.isEmpty() || subject.endsWith("sign") || subject.contains("minus");
@@ -187,6 +187,9 @@ public enum StrayValue {
         }
         if (namesAFault(subject)) {
             return CONVICTION;
+        }
+        if (Withdrawals.WORDS.contains(subject)) {
+            return WITHDRAWAL;
         }
         if (HONEST.contains(subject)) {
             return subject.equals("human") ? PARTIAL_ACQUITTAL : ACQUITTAL;
@@ -235,6 +238,7 @@ public enum StrayValue {
     /** Beside the meanings of all of the item's unknown fields. */
     public boolean contradictsAVoid(Set<StrayValue> said) {
         return this == UNDOING
+                || this == WITHDRAWAL
                 || this == ACQUITTAL
                 || this == SHARE
                 || (this == PARTIAL_ACQUITTAL && !said.contains(CONVICTION))
