@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Files of verdicts, to send or to retract. A plain list of click ids is enough; the rest has defaults. */
@@ -122,7 +123,10 @@ public final class VerdictFiles {
 
     /** As the API does. But a row that is a copy of its click has the click's fields, which then neither narrow nor price the void. */
     private static void refuseStrays(InputRow row, Verdict.Action action) {
-        List<String> names = row.strays();
+        // That column is read only to spot a listing's duplicates, so its other values are a stray's.
+        List<String> names = Stream.concat(
+                        row.strays().stream(), Stream.of("status").filter(row.cells()::containsKey))
+                .toList();
         boolean copiesClick = row.cells().containsKey("event_time")
                 && (row.cells().containsKey("received_at")
                         || names.stream().map(ColumnNames::key).anyMatch("adid"::equals));

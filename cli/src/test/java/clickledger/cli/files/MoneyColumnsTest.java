@@ -154,8 +154,17 @@ class MoneyColumnsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"retracted", "False Positive", "withdrawn"})
+    void aStatusThatSaysNoVoidRefusesTheRow(String status) throws IOException {
+        assertRefused("void", "click_id,status\nc," + status, "status");
+        assertRefused("void", json("{'click_id':'c','status':'" + status + "'}"), "status");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
+                "click_id,status\nc,confirmed",
+                "{\"click_id\":\"c\",\"status\":{\"code\":7}}",
                 "click_id,score,type,case_id,percent\nc,1,bot,7,",
                 "click_id,advertiser_id,Account\nc,17,Acme",
                 "click_id,fraud,ivt\nc,true,false",
