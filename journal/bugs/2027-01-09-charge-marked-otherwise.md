@@ -46,3 +46,6 @@ The pairs come from a model's knowledge of ledgers, and were not tried on real e
 On a real node, the API and `credits send --apply` refused `S` beside a positive amount, and took it beside a negative one. 0.4.0 entered it as a credit.
 
 **Still open.** A code under a name that says nothing, such as `S` under `Buchungsart`, has the same form as a note. `StrayValueTest.aChargeThatOnlyACodeUnderAnUnknownNameMarksIsRefused` is expected to fail.
+
+No rule can tell it. `"Buchungsart": "S"` must be refused, and `"Größe": "S"` and `"aprobado": "S"` must pass. They differ only in a name that the product doesn't know, so any rule that reads no meaning into names treats all three alike.
+Adding this name to a list would turn the test green and leave the next name. Refusing every unknown field would end the bug, and break the promise that a credit may carry notes.

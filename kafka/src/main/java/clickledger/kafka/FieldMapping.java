@@ -1,17 +1,13 @@
 package clickledger.kafka;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import clickledger.client.Batch;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
-import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
@@ -36,9 +32,10 @@ final class FieldMapping {
     private static final List<String> VERDICT =
             List.of("verdict_id", "click_id", "action", "reason", "public_reason", "event_time", "advertiser_id");
 
-    private static final Set<String> CURRENCY_CODES = Currency.getAvailableCurrencies().stream()
-            .map(Currency::getCurrencyCode)
-            .collect(toUnmodifiableSet());
+    private static final Pattern NAME_OF_CURRENCY = Pattern.compile("(?i)cur|ccy");
+
+    /** The cluster takes a longer value for a note. */
+    private static final int MAX_CURRENCY_CHARACTERS = 24;
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -167,18 +164,19 @@ final class FieldMapping {
             // Without it, the cost would be billed in the cluster's currency.
             throw passedOver("currency");
         } else if (item.path("currency").stringValue("").isEmpty()) {
-            addCurrencyCodes(record, item);
-            addCurrencyCodes(record.at(costParent), item);
+            addCurrencies(record, item);
+            addCurrencies(record.at(costParent), item);
         }
         return item;
     }
 
-    /** The cluster alone knows under which names, such as currency_code, a code is the cost's. */
-    private void addCurrencyCodes(JsonNode parent, ObjectNode click) {
+    /** The cluster alone knows which names, such as currency_code, are of the cost's currency, and how one is spelt. */
+    private void addCurrencies(JsonNode parent, ObjectNode click) {
         parent.forEachEntry((name, value) -> {
             String text = value.stringValue("");
-            if (text.length() == 3
-                    && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT))
+            if (!text.isEmpty()
+                    && text.length() <= MAX_CURRENCY_CHARACTERS
+                    && NAME_OF_CURRENCY.matcher(name).find()
                     && !places.containsKey(name)) {
                 click.set(name, value);
             }

@@ -169,6 +169,7 @@ class FieldMappingTest {
         assertThat(item(CLICKS, "{'ccy':'USD','price':{'micros':5,'ccy':'jpy'}}", "cost_micros=/price/micros"))
                 .isEqualTo("{'cost_micros':5,'ccy':'jpy'}");
         assertThat(item(CLICKS, "{'currency':'','ccy':'JPY'}")).isEqualTo("{'currency':'','ccy':'JPY'}");
+        assertThat(item(CLICKS, "{'ccy':'Euro','league':'Euro'}")).isEqualTo("{'ccy':'Euro'}");
         assertThat(item(CLICKS, "{'currency':'USD','ccy':'JPY'}")).isEqualTo("{'currency':'USD'}");
         assertThat(item(CLICKS, "{'site':'a','source':'TOP'}", "source=site")).isEqualTo("{'source':'a'}");
     }

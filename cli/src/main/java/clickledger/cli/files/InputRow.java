@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import clickledger.server.http.Artifacts;
 import clickledger.server.http.Values;
+import clickledger.server.ingest.CurrencyNames;
 import clickledger.server.ingest.StrayValue;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,7 +50,7 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
         return requireNonNull(cells.get(name)).parts().stream().map(text -> StrayValue.of(name, text));
     }
 
-    /** A row that has no {@code currency} may have a currency's code in another column. The cluster then judges that. */
+    /** A row that has no {@code currency} may name one in another column. The cluster then judges that. */
     @Nullable
     String currency() {
         if (cells.containsKey("currency")) {
@@ -59,7 +59,7 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
         List<String> codes = strays().stream()
                 .flatMap(name -> requireNonNull(cells.get(name)).parts().stream()
                         .filter(text -> StrayValue.of(name, text) == StrayValue.CURRENCY))
-                .map(code -> code.toUpperCase(Locale.ROOT))
+                .map(text -> requireNonNull(CurrencyNames.codeOf(text)))
                 .distinct()
                 .toList();
         if (codes.size() > 1) {

@@ -110,6 +110,7 @@ class MoneyColumnsTest {
         "currency_code,JPY,true",
         "Cost Currency,JPY,true",
         "ccy,jpy,true",
+        "ccy,Japanese Yen,true",
         "user_currency,JPY,false",
         "'currency,ccy','USD,JPY',false"
     })

@@ -32,6 +32,7 @@ final class ClickReader extends ItemReader<ClickPart> {
     private static final int OTHER_JSON_BYTES = 88;
 
     private static final int SPARE_ITEMS = 12;
+    private static final int LOWER_CASE_BIT = 0x20;
 
     private final String currency;
     private final KnownLayouts layouts;
@@ -85,21 +86,32 @@ final class ClickReader extends ItemReader<ClickPart> {
         }
     }
 
-    /** Only a currency's code matters, which is a string of three letters, perhaps with escapes. */
+    /** Only a string under a currency's name matters, and no object is made for any other. */
     @Override
     boolean judgesUnknown(byte[] body, int value) {
-        return !hasCurrency
-                && body[value] == '"'
-                && value + 4 < body.length
-                && (body[value + 4] == '"'
-                        || body[value + 1] == '\\'
-                        || body[value + 2] == '\\'
-                        || body[value + 3] == '\\');
+        return !hasCurrency && body[value] == '"' && mayNameACurrency(body, value);
+    }
+
+    /** Whether the name before that value has {@code cu}, {@code cc} or an escape. */
+    private static boolean mayNameACurrency(byte[] body, int value) {
+        int at = value - 1;
+        while (body[at] != '"') {
+            at--;
+        }
+        for (at--; body[at] != '"'; at--) {
+            int next = body[at + 1] | LOWER_CASE_BIT;
+            if (body[at] == '\\' || ((body[at] | LOWER_CASE_BIT) == 'c' && (next == 'u' || next == 'c'))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
     void addUnknown(String name, String text) {
-        if (strayCurrency == null && !text.equalsIgnoreCase(currency) && StrayValue.isCostsCurrency(name, text)) {
+        if (strayCurrency == null
+                && StrayValue.isCostsCurrency(name, text)
+                && !currency.equals(CurrencyNames.codeOf(text))) {
             strayCurrency = FieldReader.strayCurrency(name, text, currency);
         }
     }

@@ -83,7 +83,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     @Override
     void addUnknown(String name, String text) {
         StrayValue meaning = StrayValue.of(name, text);
-        if (meaning != StrayValue.NOTE && !text.equalsIgnoreCase(currency)) {
+        if (meaning != StrayValue.NOTE && !currency.equals(CurrencyNames.codeOf(text))) {
             said.putIfAbsent(meaning, Map.entry(name, text));
         }
         if (stray == null && spoils.of(name)) {

@@ -177,7 +177,7 @@ public enum StrayValue {
 
     /** Of a click's unknown fields, only such a one counts. */
     static boolean isCostsCurrency(String name, String text) {
-        return text.length() == 3 && CURRENCY_CODES.contains(text.toUpperCase(Locale.ROOT)) && namesCostsCurrency(name);
+        return text.length() <= MAX_CHARACTERS && namesCostsCurrency(name) && CurrencyNames.codeOf(text) != null;
     }
 
     /** A flag's name is its value, as in {@code debit_flag} and {@code is_fraud}. */

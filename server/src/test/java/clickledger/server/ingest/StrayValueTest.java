@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import clickledger.testkit.KnownIssue;
+import java.util.Currency;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -113,12 +114,29 @@ class StrayValueTest {
         assertThat(faultOfClick(fields)).isNull();
     }
 
-    @Test
-    @KnownIssue(failsWith = "why euros are not billed as dollars")
-    void aClickWhoseOtherCurrencyIsSpeltOutIsRefused() {
-        assertThat(faultOfClick("'ccy':'Euro'"))
-                .as("why euros are not billed as dollars")
-                .isNotNull();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"'ccy':'Euro'", "'CUR' : 'euros'", "'\\u0063cy':'€'", "'ccy':'Japanese Yen'", "'ccy':'CA$'"})
+    void aClickOrCreditWhoseOtherCurrencyIsSpeltOutIsRefused(String field) {
+        assertThat(faultOfClick(field)).contains("bills in USD");
+        assertThat(faultOfCredit(25, field)).contains("bills in USD");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'ccy':'US Dollar'",
+                "'ccy':'Dollar'",
+                "'ccy':'$'",
+                "'cur':'Gold'",
+                "'league':'Euro'",
+                "'':'€'",
+                "'a\\'':'€'",
+                "'ccy':'Euro','currency':'USD'"
+            })
+    void aSpellingThatMayMeanTheClustersCurrencyOrNonePasses(String field) {
+        assertThat(faultOfClick(field)).isNull();
+        assertThat(faultOfCredit(25, field)).isNull();
     }
 
     @ParameterizedTest
@@ -352,6 +370,12 @@ class StrayValueTest {
         assertThat(faultOfVerdict("void", "'is_fraud':false,'category':'GIVT-crawler'"))
                 .as("the refusal of a void for a click that is invalid but no fraud")
                 .isNull();
+    }
+
+    @Test
+    void noOtherSpellingHidesACode() {
+        assertThat(Currency.getAvailableCurrencies().stream().map(Currency::getCurrencyCode))
+                .allMatch(code -> code.equals(CurrencyNames.codeOf(code)));
     }
 
     @Test
