@@ -1,6 +1,7 @@
 package clickledger.cli.node;
 
 import clickledger.cluster.config.NodeConfig;
+import clickledger.server.node.Replicas;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ public final class NodeJvm {
     }
 
     private static List<String> tuning(NodeConfig config) {
-        long heapMb = config.heapBytes() >> 20;
+        long heapMb = Replicas.jvmHeapBytes(config) >> 20;
         return List.of(
                 "-Xmx" + heapMb + "m",
                 "-Xms" + heapMb + "m",

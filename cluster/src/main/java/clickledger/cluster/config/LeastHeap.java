@@ -1,6 +1,7 @@
 package clickledger.cluster.config;
 
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * The heap below which a few requests of the largest size end a node. It is measured, and is no size to plan with:
@@ -15,9 +16,18 @@ public final class LeastHeap {
 
     private LeastHeap() {}
 
+    /** That heap, or the least if it is too small. The replicas are counted only if that matters. */
+    public static long raise(long heapBytes, IntSupplier clickReplicas) {
+        return heapBytes >= MOST_MB << 20 ? heapBytes : Math.max(heapBytes, leastMb(clickReplicas.getAsInt()) << 20);
+    }
+
+    private static long leastMb(int clickReplicas) {
+        return Math.min(MOST_MB, NODE_MB + CLICK_REPLICA_MB * clickReplicas);
+    }
+
     /** What is wrong with a node's heap, if anything. */
     public static Optional<String> problem(long heapBytes, int clickReplicas) {
-        long leastMb = Math.min(MOST_MB, NODE_MB + CLICK_REPLICA_MB * clickReplicas);
+        long leastMb = leastMb(clickReplicas);
         return heapBytes >= leastMb << 20
                 ? Optional.empty()
                 : Optional.of(

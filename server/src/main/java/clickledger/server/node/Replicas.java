@@ -57,13 +57,19 @@ public final class Replicas {
         };
     }
 
-    /** Refuses too small a heap on a folder that has never served. A node that has is only warned: it may never get a large request. */
+    /** Refuses too small a heap on a folder that has never served. A node that has must be able to start, and gets {@link #jvmHeapBytes more}. */
     static void checkHeap(NodeConfig config, Disk data) throws IOException {
         Optional<String> problem = LeastHeap.problem(config.heapBytes(), replicasPerNode(config, ShardId.Kind.CLICK));
         if (problem.isPresent() && !DiskLabel.hasServed(data)) {
             throw new ConfigException(problem.get());
         }
-        problem.ifPresent(LOG::warn);
+        problem.ifPresent(
+                why -> LOG.warn("{}; it runs on {}m", why, Runtime.getRuntime().maxMemory() >> 20));
+    }
+
+    /** The heap to start the node's JVM with. */
+    public static long jvmHeapBytes(NodeConfig config) {
+        return LeastHeap.raise(config.heapBytes(), () -> replicasPerNode(config, ShardId.Kind.CLICK));
     }
 
     private static final class ClickShare implements ClickShard.Share {

@@ -13,7 +13,6 @@ import clickledger.cluster.config.Settings;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.server.http.HttpLimits;
-import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,17 +49,17 @@ class ReplicasTest {
 
     /** On the least heap that a new node takes, they get half. */
     @Test
-    @KnownIssue(failsWith = "what requests may take of the heap")
     void aNodeThatStartsLetsRequestsTakeHalfItsHeapAtMost() throws IOException {
         NodeConfig config = node(3, 64);
         new DiskLabel(config.spec().clusterId(), 1, 7, false).write(new LocalDisk(config.dataDir()));
         checkHeap(config);
 
-        HttpLimits limits = HttpLimits.forHeap(config.heapBytes());
+        long heapBytes = Replicas.jvmHeapBytes(config);
+        HttpLimits limits = HttpLimits.forHeap(heapBytes);
 
         assertThat(limits.bodyBytes() + limits.answerBytes())
                 .as("what requests may take of the heap")
-                .isLessThanOrEqualTo(config.heapBytes() / 2);
+                .isLessThanOrEqualTo(heapBytes / 2);
     }
 
     private static void checkHeap(NodeConfig config) throws IOException {
