@@ -1,4 +1,4 @@
-# A charge that is marked as retracted is billed (open)
+# A charge that is marked as retracted is billed
 
 **Found by** [the independent check of commands and connectors](../measurements/check-of-commands-and-connectors.md), made by a model.
 
@@ -9,6 +9,6 @@ The API and `credits send` entered all of them, and the command exited with 0, i
 
 **Cause.** `StrayValue.contradicts` holds such a mark only against a credit, since a charge may be what retracts a credit. But the mark may as well say that the charge itself was withdrawn.
 
-**A mend, not tried.** Refuse it beside either sign.
+**Fix.** `retracted`, as a value, a flag or a time, describes the row itself, and is refused beside either sign. `undo` and `retraction` still pass beside a charge, since they say what it does to a credit.
 
-**Test.** None is marked as expected to fail.
+**Test.** `StrayValueTest.aRetractedRowIsRefusedBesideEitherSign` failed without the fix, and `aChargeMayTakeACreditBack` holds the other side. On a real node, six of six charges were entered before, and none after.

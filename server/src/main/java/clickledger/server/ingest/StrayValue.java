@@ -25,7 +25,9 @@ public enum StrayValue {
     /** It is in a column for debit or credit, but may be either. */
     UNKNOWN_SIDE(""),
     /** It takes something back, so it is neither a credit nor a void. */
-    UNDOING("retract retracted retraction unvoid undo revert reverted reinstate reinstated"),
+    UNDOING("retract retraction unvoid undo revert reverted reinstate reinstated"),
+    /** The item itself was taken back, so it is no charge either. */
+    RETRACTED("retracted"),
     /** A void reverses a charge, so this speaks only against a credit. */
     REVERSAL("reverse reversed reversal"),
     /** It takes a finding back. A credit may be withdrawn as cash, so this speaks only against a void. */
@@ -102,7 +104,7 @@ public enum StrayValue {
     public static StrayValue of(String name, String text) {
         String key = word(name);
         if (Withdrawals.isTimeOfOne(key, text)) {
-            return key.contains("retract") ? UNDOING : WITHDRAWAL;
+            return key.contains("retract") ? RETRACTED : WITHDRAWAL;
         }
         if (text.isEmpty() || text.length() > MAX_CHARACTERS || name.equalsIgnoreCase("note")) {
             return NOTE;
@@ -157,7 +159,7 @@ public enum StrayValue {
         StrayValue named = BY_WORD.getOrDefault(subject, NOTE);
         return switch (named) {
             case CREDIT, CHARGE -> number.startsWith("-") ? UNKNOWN_SIDE : named;
-            case UNDOING -> NO_DATE.matcher(number).lookingAt() ? NOTE : named;
+            case UNDOING, RETRACTED -> NO_DATE.matcher(number).lookingAt() ? NOTE : named;
             default -> NOTE;
         };
     }
@@ -232,12 +234,14 @@ public enum StrayValue {
     public boolean contradicts(long amountMicros) {
         return this == SHARE
                 || this == UNKNOWN_SIDE
+                || this == RETRACTED
                 || (amountMicros < 0 ? this == CREDIT : this == CHARGE || this == UNDOING || this == REVERSAL);
     }
 
     /** Beside the meanings of all of the item's unknown fields. */
     public boolean contradictsAVoid(Set<StrayValue> said) {
         return this == UNDOING
+                || this == RETRACTED
                 || this == WITHDRAWAL
                 || this == ACQUITTAL
                 || this == SHARE

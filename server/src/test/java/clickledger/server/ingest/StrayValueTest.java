@@ -72,6 +72,19 @@ class StrayValueTest {
         assertThat(faultOfVerdict("void", field)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'status':'retracted'", "'retracted':true", "'retracted_at':'2027-01-05'"})
+    void aRetractedRowIsRefusedBesideEitherSign(String field) {
+        assertThat(faultOfCredit(25, field)).isNotNull();
+        assertThat(faultOfCredit(-25, field)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'op':'undo'", "'op':'retraction'", "'retracted':false", "'retracted_at':null"})
+    void aChargeMayTakeACreditBack(String field) {
+        assertThat(faultOfCredit(-25, field)).isNull();
+    }
+
     @Test
     @KnownIssue(failsWith = "why a charge is not entered as a credit")
     void aChargeThatOnlyACodeUnderAnUnknownNameMarksIsRefused() {
