@@ -1,4 +1,4 @@
-# The Kafka sink drops a verdict's field whose name its envelope has too (open)
+# The Kafka sink drops a verdict's field whose name its envelope has too
 
 **Found by** [the independent check of commands and connectors](../measurements/check-of-commands-and-connectors.md), made by a model.
 
@@ -14,6 +14,6 @@ So did a `type` of `retraction` and a `retracted` of `true`, each behind a harml
 
 **Cause.** `FieldMapping.addOtherFields` moves nested fields to the top level, and passes over a name that is there already.
 
-**A mend, not tried.** Send the second under a name that the cluster judges alike, such as `status_`.
+**Fix.** The second is sent under a name that the cluster judges alike, such as `status_`. Only the namesake of a mapped field or of `note` is still left out.
 
-**Test.** None is marked as expected to fail.
+**Test.** `FieldMappingTest.anEnvelopesFieldHidesNoNamesake` failed without the fix. On a real broker, worker and node, the three records voided their clicks before, and were dead letters after. A sound one was taken both times.

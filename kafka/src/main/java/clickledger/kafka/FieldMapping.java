@@ -192,15 +192,20 @@ final class FieldMapping {
             descend(String.valueOf(i), parent.path(i), taken, verdict);
         }
         parent.forEachEntry((name, value) -> {
-            if (descend(name, value, taken, verdict) || verdict.hasNonNull(name)) {
+            if (descend(name, value, taken, verdict) || (value.isNull() && verdict.has(name))) {
                 return;
             }
             if (!places.containsKey(name)) {
-                verdict.set(name, value);
-            } else if (!value.isNull()) {
+                verdict.set(freeName(name, verdict), value);
+            } else if (!value.isNull() && !verdict.hasNonNull(name)) {
                 throw passedOver(name);
             }
         });
+    }
+
+    /** An envelope and its content may each have a status. The cluster judges a name by its letters, and never judges a note. */
+    private static String freeName(String name, ObjectNode verdict) {
+        return verdict.hasNonNull(name) && !name.equalsIgnoreCase("note") ? freeName(name + "_", verdict) : name;
     }
 
     /** Returns false if nothing was taken from this child. */

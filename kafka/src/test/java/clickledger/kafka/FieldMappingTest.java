@@ -139,6 +139,14 @@ class FieldMappingTest {
     }
 
     @Test
+    void anEnvelopesFieldHidesNoNamesake() {
+        assertThat(item(VERDICTS, "{'status':'ok','data':{'id':'c','status':'retracted'}}", "click_id=/data/id"))
+                .isEqualTo("{'click_id':'c','status':'ok','status_':'retracted'}");
+        assertThat(item(VERDICTS, "{'data':{'id':'c','status':'retracted'},'status':'ok'}", "click_id=/data/id"))
+                .isEqualTo("{'click_id':'c','status':'retracted','status_':'ok'}");
+    }
+
+    @Test
     void aNestedVerdictKeepsThemToo() {
         assertThat(item(
                         VERDICTS,
