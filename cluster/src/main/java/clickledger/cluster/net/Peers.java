@@ -43,9 +43,6 @@ public final class Peers {
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
-    /** Long enough for the heartbeats to reach every node. */
-    private static final long TELL_FAILED_CLICKS_MS = 15_000;
-
     private final Transport transport;
     private final NodeLoop loop;
     private final Directory directory;
@@ -70,7 +67,6 @@ public final class Peers {
     private volatile Set<ShardId> cutOffFrom = Set.of();
     private volatile AvoidedNodes.@Nullable Why wish;
     private volatile boolean closed;
-    private volatile long clicksFailUntilMs = Long.MIN_VALUE;
     private long sequence;
     private long roundAtMs;
 
@@ -108,7 +104,7 @@ public final class Peers {
             boolean started,
             List<ReplicaReport> replicas,
             @Since(3) AvoidedNodes.@Nullable Why avoid,
-            @Since(4) boolean clicksFail)
+            @Since(4) long oldestFailedMs)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -298,7 +294,8 @@ public final class Peers {
     private void beatForever() {
         loop.schedule(ROUND_MS, this::beatForever);
         // After a pause of its own, what this node knows of the leaders is stale.
-        clock.led(loop.elapsedMs() - roundAtMs > 2 * TIMEOUT_MS ? List.of() : clickLeads());
+        clock.led(clickLeads(loop.elapsedMs() - roundAtMs > 2 * TIMEOUT_MS));
+        peerIds().forEach(node -> clock.heardOfFailed(oldestFailedMs(node)));
         roundAtMs = loop.elapsedMs();
         clock.tick();
         cutOffFrom = distantLeaders.look(nodes(), leaders::containsKey, loop.elapsedMs());
@@ -308,34 +305,24 @@ public final class Peers {
         beat(rounds.next(peerIds(), fellows), own);
     }
 
-    /** Notes that a shard has not stored the clicks that this node had for it. */
-    void clicksFailed() {
-        clicksFailUntilMs = loop.elapsedMs() + TELL_FAILED_CLICKS_MS;
-    }
-
-    private boolean clicksFail() {
-        return loop.elapsedMs() < clicksFailUntilMs;
-    }
-
-    private boolean saysClicksFail(int node) {
-        Heartbeat heartbeat = latest.get(node);
-        return heartbeat != null && heartbeat.clicksFail() && isUp(node);
-    }
-
-    /** Empty unless every click shard has a leader in reach, and takes the clicks of every node. */
-    List<LeadWatch.Lead> clickLeads() {
-        if (clicksFail() || peerIds().stream().anyMatch(this::saysClicksFail)) {
-            return List.of();
-        }
+    private LeadWatch.Leads clickLeads(boolean mayBeStale) {
+        List<ShardId> shards = directory.shardMap().map(ShardMap::clickShards).orElse(List.of());
         List<LeadWatch.Lead> leads = new ArrayList<>();
-        for (ShardId shard : directory.shardMap().map(ShardMap::clickShards).orElse(List.of())) {
-            OptionalInt node = leader(shard);
-            if (node.isEmpty()) {
-                return List.of();
-            }
-            leads.add(new LeadWatch.Lead(node.getAsInt(), leaderTerm(shard)));
+        for (ShardId shard : shards) {
+            leader(shard).ifPresent(node -> leads.add(new LeadWatch.Lead(shard, node, leaderTerm(shard))));
         }
-        return leads;
+        return new LeadWatch.Leads(
+                leads, leads.size() == shards.size() && !mayBeStale, tellsOfFailedClicks() && cutOffFrom.isEmpty());
+    }
+
+    private boolean tellsOfFailedClicks() {
+        return directory.allows(FormatGate.FAILED_CLICKS_ARE_TOLD);
+    }
+
+    /** What that node last told of its failed clicks, or 0. */
+    long oldestFailedMs(int node) {
+        Heartbeat heartbeat = latest.get(node);
+        return heartbeat == null || !isUp(node) ? 0 : heartbeat.oldestFailedMs();
     }
 
     private void beat(List<Integer> nodes, Heartbeat own) {
@@ -392,7 +379,7 @@ public final class Peers {
                 own != null,
                 reports,
                 wish,
-                clicksFail() && directory.allows(FormatGate.FAILED_CLICKS_ARE_TOLD));
+                tellsOfFailedClicks() ? clock.oldestFailedMs() : 0);
     }
 
     private void note(int node, Heartbeat heartbeat) {
