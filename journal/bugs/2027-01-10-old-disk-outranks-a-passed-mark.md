@@ -1,4 +1,4 @@
-# An old disk with more records erases the mark that should refuse it (open)
+# An old disk with more records erases the mark that should refuse it
 
 **Found by** the independent check of the last leads, made by a model, from a lead of [the check of the passed marks](../measurements/check-of-every-promise-and-passed-marks.md).
 
@@ -20,7 +20,10 @@ That happened in three runs of three in which the first host had the higher coun
 
 **A failed attempt.** With B and the leader cut off together, the old disk gained only two records, since a click shard has one entry in flight. The mark held.
 
-**A mend, not tried.** Keep a passed mark until its log has covered it, give a further one a second slot, and demand both.
-Never overwriting the one slot would bring the earlier bug back, since it may hold a run from before the move. Two slots only put that off by one run. By that reasoning a whole fix keeps every passed run until the log covers it, which the file's fixed slots can't do.
+**Fix.** Each passed run keeps a slot of its own until the log has covered it, and a log must cover them all, whatever their counts. A node passes all of them on.
+A slot is used again once a shown mark that covers it is synced. Two slots would only have put the bug off by one run, and a slot that is never overwritten may hold a run from before the move.
 
-**Test.** `PeerMarksTest.aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords` is expected to fail. The script is `known-issues/operator/old_disk_outranks_a_passed_mark.py` in the system tests' resources.
+**Cost.** A node that can't reach another uses 64 bytes a shard for each restart of that one, up to 1,000. The click path is untouched.
+
+**Tests.** `PeerMarksTest.aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords` and `everyRunThatWasPassedOnIsKept` fail without the fix.
+`aMarkThatWasPassedOnNeverReplacesOneThatWasShown` now cuts one more link, since the node that was to know no better now keeps what it hears over that link, and refuses the old disk too.

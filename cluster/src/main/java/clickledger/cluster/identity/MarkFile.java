@@ -52,7 +52,7 @@ public final class MarkFile implements Closeable {
 
     private int sizeBytes;
 
-    /** Names a slot. In {@link #OWN} its node is the one that gave the mark, and in {@link #PEERS} the one that has the log, negated if another passed the mark on. */
+    /** Names a slot. In {@link #OWN} its node is the one that gave the mark, and in {@link #PEERS} the one that has the log, or below zero if another passed the mark on. */
     public record Key(int node, String shard, long log) {
         public Key(int node, ShardId shard, long log) {
             this(node, shard.toString(), log);
@@ -101,6 +101,10 @@ public final class MarkFile implements Closeable {
     synchronized Mark get(Key key) {
         Slot slot = slots.get(key);
         return slot == null ? Mark.NONE : slot.note.mark();
+    }
+
+    synchronized boolean has(Key key) {
+        return slots.containsKey(key);
     }
 
     /** What a power cut would leave at least. */

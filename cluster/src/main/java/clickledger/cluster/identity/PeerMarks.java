@@ -5,16 +5,25 @@ import clickledger.cluster.log.Mark;
 import clickledger.cluster.log.MemberMark;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * What this node knows of the other nodes' logs. Of each it has the mark that the log has shown it, and perhaps one of a later run
- * that another node has <em>passed on</em>. That comes with no proof that it goes on from the first, so it has a slot of its own.
- * All of it runs on the loop.
+ * What this node knows of the other nodes' logs. Of each it has the mark that the log has shown it, and those of other runs that
+ * were <em>passed on</em>. Nothing shows which of them go on from which, since counts order only the runs of one history. So each
+ * keeps a slot of its own until the log has covered it. All of it runs on the loop.
  */
 final class PeerMarks {
+    /** A passed mark's key has the negated sum of the node's id and a multiple of this. */
+    private static final int PASSED_STEP = 1 << 20;
+
+    /** As many as a log lists of its runs. */
+    private static final int MAX_PASSED = 1000;
+
     private final MarkFile file;
     private final Runnable syncSoon;
     private final Map<MarkFile.Key, Continuation> continuations = new HashMap<>();
@@ -33,12 +42,17 @@ final class PeerMarks {
      */
     Mark answer(ShardId shard, MemberId member, LogEpochs runs, long currentRun) {
         MarkFile.Key shown = shownKey(shard, member);
-        MarkFile.Key decisive = runs.covers(file.get(shown)) ? latestKey(shard, member) : shown;
-        if (runs.covers(file.get(decisive))) {
+        // The earliest, since the log's next account begins with the run that it is given.
+        MarkFile.Key decisive = keys(shard, member)
+                .filter(key -> !runs.covers(file.get(key)))
+                .min(Comparator.comparingLong(key -> file.get(key).count()))
+                .orElse(null);
+        if (decisive == null) {
             if (runs.mark().count() > file.get(shown).count()) {
                 file.put(new MarkFile.Note(shown, runs.mark(), false));
             }
             continuations.put(shown, new Continuation(file.get(shown), currentRun));
+            dropPassedUpTo(shard, member, file.getSynced(shown));
             decisive = shown;
         }
         Mark held = file.get(decisive);
@@ -61,35 +75,53 @@ final class PeerMarks {
     }
 
     void takePassedOn(MemberMark passed) {
-        if (passed.mark().isOfLaterRunThan(latest(passed.shard(), passed.member()))) {
-            file.put(new MarkFile.Note(passedKey(passed.shard(), passed.member()), passed.mark(), false));
+        ShardId shard = passed.shard();
+        MemberId member = passed.member();
+        if (passed.mark().isOfLaterRunThan(file.get(shownKey(shard, member)))
+                && held(shard, member)
+                        .noneMatch(mark -> mark.run() == passed.mark().run())) {
+            passedKeys(shard, member)
+                    .filter(key -> file.get(key).equals(Mark.NONE))
+                    .findFirst()
+                    .ifPresent(free -> file.put(new MarkFile.Note(free, passed.mark(), false)));
             syncSoon.run();
         }
     }
 
-    Mark latest(ShardId shard, MemberId member) {
-        return file.get(latestKey(shard, member));
+    /** Of both kinds. */
+    Stream<Mark> held(ShardId shard, MemberId member) {
+        return keys(shard, member).map(file::get).filter(mark -> !mark.equals(Mark.NONE));
     }
 
     /** Of both kinds. */
     List<MemberMark> synced(ShardId shard) {
         return file.notes(shard).stream()
                 .map(MarkFile.Note::key)
-                .map(key -> new MemberMark(shard, new MemberId(Math.abs(key.node()), key.log()), file.getSynced(key)))
+                .map(key -> new MemberMark(
+                        shard, new MemberId(Math.abs(key.node()) % PASSED_STEP, key.log()), file.getSynced(key)))
                 .toList();
     }
 
-    private MarkFile.Key latestKey(ShardId shard, MemberId member) {
-        MarkFile.Key shown = shownKey(shard, member);
-        MarkFile.Key passed = passedKey(shard, member);
-        return file.get(passed).count() > file.get(shown).count() ? passed : shown;
+    /** All held marks must be of one history, so that their counts compare. */
+    private void dropPassedUpTo(ShardId shard, MemberId member, Mark synced) {
+        passedKeys(shard, member)
+                .takeWhile(file::has)
+                .filter(key -> !file.get(key).equals(Mark.NONE) && file.get(key).count() <= synced.count())
+                .forEach(key -> file.put(new MarkFile.Note(key, Mark.NONE, false)));
+    }
+
+    private Stream<MarkFile.Key> keys(ShardId shard, MemberId member) {
+        return Stream.concat(
+                Stream.of(shownKey(shard, member)), passedKeys(shard, member).takeWhile(file::has));
     }
 
     private static MarkFile.Key shownKey(ShardId shard, MemberId member) {
         return new MarkFile.Key(member.node(), shard, member.incarnation());
     }
 
-    private static MarkFile.Key passedKey(ShardId shard, MemberId member) {
-        return new MarkFile.Key(-member.node(), shard, member.incarnation());
+    private static Stream<MarkFile.Key> passedKeys(ShardId shard, MemberId member) {
+        return IntStream.range(0, MAX_PASSED)
+                .mapToObj(
+                        place -> new MarkFile.Key(-(member.node() + place * PASSED_STEP), shard, member.incarnation()));
     }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,7 @@ final class Vouching {
 
     /**
      * @param marks one for each log that was attested, in their order
-     * @param voters the latest that the node has of the voters of those logs' shards
+     * @param voters those that the node has of the voters of those logs' shards
      */
     @Format("disks.held")
     record Held(List<Mark> marks, @Since(4) @Nullable List<MemberMark> voters) {}
@@ -159,12 +160,13 @@ final class Vouching {
                 .filter(open -> shards.contains(open.shard()))
                 .flatMap(open -> open.log.voters().all().stream()
                         .filter(voter -> voter.node() != forNode)
-                        .map(voter -> new MemberMark(
-                                open.shard(),
-                                voter,
-                                voter.equals(open.log.self()) ? open.log.mark() : peers.latest(open.shard(), voter))))
+                        .flatMap(voter -> marksOf(open, voter).map(mark -> new MemberMark(open.shard(), voter, mark))))
                 .filter(known -> !known.mark().equals(Mark.NONE))
                 .toList();
+    }
+
+    private Stream<Mark> marksOf(OpenLog open, MemberId voter) {
+        return voter.equals(open.log.self()) ? Stream.of(open.log.mark()) : peers.held(open.shard(), voter);
     }
 
     private List<OpenLog> unheardBy(int node) {

@@ -8,6 +8,8 @@ import clickledger.cluster.log.Mark;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.MemberId;
 import clickledger.testkit.KnownIssue;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** How the others come to know a node's new run, and so to refuse the disks that it had before. */
@@ -94,6 +96,7 @@ class PeerMarksTest {
         b.config.putBack(oldConfig);
         runApartFromC();
         b.append().append();
+        rig.cut(a, c);
         a.start().open();
         rig.runFor(3500);
         assertThat(b.failure).isNull();
@@ -106,7 +109,6 @@ class PeerMarksTest {
 
     /** Node a's old configuration stands for a voter that never heard of the later run. */
     @Test
-    @KnownIssue(failsWith = "the refusal of the old disks")
     void aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords() {
         SimulatedDisk unaware = a.config.copy();
         runApartFromC();
@@ -123,6 +125,58 @@ class PeerMarksTest {
         rig.runFor(3500);
 
         assertThat(b.failure).as("the refusal of the old disks").isNotNull();
+    }
+
+    /** The mark that refuses them is neither the first nor the last of those that were passed on. */
+    @Test
+    void everyRunThatWasPassedOnIsKept() {
+        runApartFromC();
+        rig.runFor(2500);
+        b.kill();
+        SimulatedDisk leftData = b.data.copy();
+        SimulatedDisk leftConfig = b.config.copy();
+        SimulatedDisk unaware = a.config.copy();
+        runApartFromC();
+        rig.runFor(2500);
+        a.kill();
+        b.kill();
+        a.config.putBack(unaware);
+        b.data.putBack(leftData);
+        b.config.putBack(leftConfig);
+        rig.cut(a, c);
+        a.start().open();
+        for (int runs = 0; runs < 3; runs++) {
+            b.start().open().append().append();
+            rig.runFor(2500);
+        }
+        a.kill();
+        c.cutPower();
+        c.start();
+
+        rig.heal();
+        b.start().open();
+        rig.runUntil(() -> b.failure != null || b.log.isVouchedForBy(c.id));
+
+        assertThat(b.failure).hasMessageContaining("node 3 has seen");
+    }
+
+    @Test
+    void theSlotsOfCoveredMarksAreUsedAgain() {
+        Set<Integer> sizes = new HashSet<>();
+        for (int cuts = 0; cuts < 3; cuts++) {
+            for (int runs = 0; runs < 3; runs++) {
+                runApartFromC();
+                rig.runFor(2500);
+            }
+            rig.heal();
+            rig.runUntil(() -> b.log.isRunKnownTo(c.id));
+            rig.runFor(3500);
+            assertThat(b.failure).isNull();
+            assertThat(b.log.isRunKnownTo(c.id)).isTrue();
+            sizes.add(c.config.peek(MarkFile.PEERS).length);
+        }
+
+        assertThat(sizes).hasSize(1);
     }
 
     @Test
