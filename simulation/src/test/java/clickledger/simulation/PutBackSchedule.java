@@ -133,7 +133,10 @@ final class PutBackSchedule {
         Runnable moveBack = rebooted.moveToAnotherHost();
         rebooted.start();
         demandRefusal();
-        rebooted.trust();
+        for (int words = 0; words < 40 && rebooted.isInDoubt(); words++) {
+            rebooted.trust();
+            scheduler.runFor(10_000);
+        }
         write();
         scheduler.runFor(afterMs);
         putBack.run();

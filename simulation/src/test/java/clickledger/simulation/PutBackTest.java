@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.simulation.world.Violation;
-import clickledger.testkit.KnownIssue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,9 +53,8 @@ class PutBackTest {
         new PutBackSchedule(FIRST_SEED, 3).undoAMove(5 * 60_000);
     }
 
-    /** The first host and those behind hold just what they do in {@link #aBareMajorityOfKilledProcessesNeverWaits}. */
+    /** Nothing but the time tells the first host of the move, so the operator has to repeat the word until that has passed. */
     @Test
-    @KnownIssue(failsWith = "doubt of the disk that was left behind")
     void aMoveThatIsUndoneAtOnceLosesNothing() {
         new PutBackSchedule(FIRST_SEED, 3).undoAMove(0);
     }

@@ -121,6 +121,14 @@ public final class Doubts {
                                     + ", which may have another disk");
         }
         List<RaftMember> members = leaderless().toList();
+        // No quorum would know of this run, and so none would refuse the folders that were left behind.
+        long leftMs = services.identity().earlierLeaseLeftMs();
+        if (leftMs > 0 && !members.isEmpty()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "node " + services.self() + " can't tell its reboot from a move, after which its earlier host could"
+                            + " still vote in its name; give the word again in " + Math.ceilDiv(leftMs, 1000) + " s");
+        }
         for (RaftMember member : members) {
             LOG.warn("{} votes without proof that its log is current, on an operator's word", member.shard());
             member.trust();

@@ -14,8 +14,9 @@ import org.slf4j.LoggerFactory;
  * and nothing but the time shows that. For one thread at a time.
  */
 final class BootLease {
+    static final long LASTS_MS = 5 * 60_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(BootLease.class);
-    private static final long LASTS_MS = 5 * 60_000;
     private static final long RENEWAL_MS = 10_000;
     private static final String FILE = "lease";
     private static final int FORMAT = 1;

@@ -62,6 +62,7 @@ public final class DiskIdentity {
     private CompletableFuture<?> settling = CompletableFuture.completedFuture(Done.DONE);
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(Done.DONE);
     private boolean syncDue;
+    private volatile long earlierLeaseEndsMs;
     private @Nullable CompletableFuture<Done> closed;
 
     private DiskIdentity(NodeConfig config, Machine machine, Transport transport, Directory directory)
@@ -149,6 +150,11 @@ public final class DiskIdentity {
                 || (itsMarks != null && vouching.isAllPassedOn(shard, node, itsMarks));
     }
 
+    /** For how long a host that this node has left may still believe the folders that it has. Known once a log is open. */
+    public long earlierLeaseLeftMs() {
+        return Math.max(0, earlierLeaseEndsMs - loop.elapsedMs());
+    }
+
     public FirstDisks firstDisks() {
         return founding.known();
     }
@@ -214,6 +220,8 @@ public final class DiskIdentity {
     }
 
     private List<ShardId> prepareDisk(Optional<FirstDisks> founders) throws IOException {
+        long leftMs = Arrival.note(machine);
+        earlierLeaseEndsMs = loop.elapsedMs() + leftMs;
         if (founders.isPresent()) {
             found(founders.get());
         }

@@ -5,7 +5,9 @@ import clickledger.core.replica.Request;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -24,6 +26,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final Disk data;
     private final Disk config;
     private final Disk boot;
+    private final Path bootDir;
     private final InstantSource wallClock;
     private final RandomGenerator random = new SecureRandom();
     private final Workers workers = Workers.create();
@@ -38,6 +41,7 @@ public final class LocalMachine implements Machine, AutoCloseable {
         data = new LocalDisk(dataDir);
         config = new LocalDisk(stateDir);
         boot = new LocalDisk(bootDir);
+        this.bootDir = bootDir;
         this.wallClock = wallClock;
         // Few, so that messages which arrive together are read in one wake-up.
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
@@ -92,6 +96,13 @@ public final class LocalMachine implements Machine, AutoCloseable {
     @Override
     public long uptimeMs() throws IOException {
         return Uptime.ofMachineMs();
+    }
+
+    /** The path has the boot id. A machine's own names would not do, since a clone has them too. */
+    @Override
+    public String hostId() throws IOException {
+        return bootDir + " "
+                + Files.readAttributes(bootDir, BasicFileAttributes.class).fileKey();
     }
 
     @Override

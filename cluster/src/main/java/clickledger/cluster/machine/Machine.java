@@ -50,6 +50,9 @@ public interface Machine {
     /** The time since the machine booted. Unlike the loop's, it can be compared between processes. */
     long uptimeMs() throws IOException;
 
+    /** Differs between two starts if the first's {@link #boot} folder may live on elsewhere. It may also differ after a mere reboot. */
+    String hostId() throws IOException;
+
     /** Whether a file's {@link Disk#writtenAtMs time} is known to lie between the launch of this process and now. */
     default boolean isSinceLaunch(long writtenAtMs) throws IOException {
         return false;

@@ -8,12 +8,14 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
 import clickledger.cluster.identity.Rig.Node;
+import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.MemberId;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,36 @@ class BootMarksTest {
     }
 
     @Test
+    void anEarlierHostsLeaseIsAwaitedFromTheArrivalAndAgainAfterEachMove() {
+        assertThat(leaseLeftMsAtAStart()).isZero();
+        for (String host : List.of("second", "first")) {
+            b.host = host;
+            assertThat(leaseLeftMsAtAStart()).isBetween(299_000L, 300_000L);
+            rig.uptimeMs += 4 * 60_000;
+            assertThat(leaseLeftMsAtAStart()).isBetween(59_000L, 60_000L);
+            rig.uptimeMs += 60_000;
+            assertThat(leaseLeftMsAtAStart()).isZero();
+        }
+
+        b.data.flipBit("arrival");
+        assertThat(leaseLeftMsAtAStart()).isPositive();
+    }
+
+    @Test
+    void aRealHostIsKnownByItsBootFolderItself() throws IOException {
+        Path run = Files.createDirectory(folder.resolve("run"));
+        try (LocalMachine machine = new LocalMachine(folder, folder, run, InstantSource.system())) {
+            String first = machine.hostId();
+            Files.createFile(run.resolve("file"));
+            assertThat(machine.hostId()).isEqualTo(first);
+
+            Files.move(run, folder.resolve("elsewhere"));
+            Files.createDirectory(run);
+            assertThat(machine.hostId()).isNotEqualTo(first);
+        }
+    }
+
+    @Test
     void marksOfAReleaseThatKeptNoLeaseProveNothing() throws IOException {
         b.boot.delete("lease");
         b.restart();
@@ -164,6 +196,11 @@ class BootMarksTest {
                     .isInstanceOf(ConfigException.class)
                     .hasMessageContainingAll(name, "set CLICKLEDGER_RUN_DIR");
         }
+    }
+
+    private long leaseLeftMsAtAStart() {
+        b.restart();
+        return b.identity.earlierLeaseLeftMs();
     }
 
     private NodeConfig config() {

@@ -133,6 +133,7 @@ public final class Rig {
         public final SimulatedDisk data = new SimulatedDisk(random);
         public final SimulatedDisk config = new SimulatedDisk(random);
         SimulatedDisk boot = new SimulatedDisk(random);
+        String host = "first";
         public DiskIdentity identity;
         public RaftLog log;
         public Stored stored;
@@ -330,6 +331,11 @@ public final class Rig {
         @Override
         public long uptimeMs() {
             return uptimeMs;
+        }
+
+        @Override
+        public String hostId() {
+            return node.host;
         }
 
         @Override

@@ -50,6 +50,7 @@ public final class Node {
     private SimulatedDisk data;
     private SimulatedDisk config;
     private SimulatedDisk boot = emptyBootFolder();
+    private String hostId = "";
     private int generation;
     private Node predecessor;
     private Program program;
@@ -171,11 +172,14 @@ public final class Node {
         kill();
         trace("moves to another host");
         SimulatedDisk left = boot;
+        String leftId = hostId;
+        hostId = "since " + world.scheduler().nowMs();
         boot = emptyBootFolder();
         return () -> {
             kill();
             trace("moves back");
             boot = left;
+            hostId = leftId;
         };
     }
 
@@ -209,6 +213,10 @@ public final class Node {
         return world.groups().stream()
                 .flatMap(group -> new Member(this, group.shard()).raft().stream())
                 .anyMatch(RaftMember::isInDoubt);
+    }
+
+    String hostId() {
+        return hostId;
     }
 
     SimulatedDisk bootFolder() {

@@ -185,6 +185,12 @@ final class Program implements Machine {
         return scheduler.nowMs();
     }
 
+    /** Unlike a real one it outlasts a reboot, or each word would cost a schedule five idle minutes. */
+    @Override
+    public String hostId() {
+        return node.hostId();
+    }
+
     @Override
     public boolean foundsUnasked() {
         return true;
