@@ -24,6 +24,11 @@ public interface Effects {
         return true;
     }
 
+    /** Whether that member has said that it knows of no run of this log that the disk lacks. Asked at each tick of a {@link Raft#comeHome homecoming}. */
+    default boolean vouches(MemberId other) {
+        return true;
+    }
+
     /** The term in which to stand after this one. Any later one is safe. */
     default long termAfter(long term) {
         return term + 1;

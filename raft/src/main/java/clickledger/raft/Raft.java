@@ -32,6 +32,9 @@ public final class Raft {
     /** Null once the log is proven. */
     private @Nullable Doubt doubt;
 
+    /** A shorter way out of the doubt, for a log that can be old only if it has run on another host. */
+    private @Nullable Homecoming homecoming;
+
     private boolean hasTakenFloor;
 
     private sealed interface Role {}
@@ -83,6 +86,11 @@ public final class Raft {
         return doubt != null;
     }
 
+    /** Whether it is in a doubt that a bare majority may be unable to end. */
+    public boolean mayNeedAWord() {
+        return doubt != null && (homecoming == null || homecoming.haveVotersChanged());
+    }
+
     /** Whether it reads messages, which one in doubt does only once it has a floor, and others know its run. */
     public boolean takesPart() {
         return doubt == null || doubt.takesPart();
@@ -99,6 +107,7 @@ public final class Raft {
         if (doubt != null) {
             doubt.tick(hasLeader());
             joinIfKnown();
+            endHomecomingIfOver();
         } else if (timer.tick() && output.isSynced()) {
             sound();
         }
@@ -162,6 +171,9 @@ public final class Raft {
         Entry first = new Entry.Change(1, Voters.of(voters));
         log.append(first);
         output.write(new Write.Entries(0, List.of(first)));
+        if (homecoming != null) {
+            homecoming.founded(log.end());
+        }
         proveAtFloor();
     }
 
@@ -244,6 +256,16 @@ public final class Raft {
     // Doubt.
 
     /**
+     * Says, before any other call, that the log was proven before its process stopped. It may have run elsewhere since, so it is in
+     * doubt until a quorum of its voters, itself included, {@link Effects#vouches vouches} for it.
+     */
+    public void comeHome() {
+        doubt = new Doubt(self, log, tuning, effects, this::term, this::takeFloor);
+        homecoming = new Homecoming(self, log.end());
+        endHomecomingIfOver();
+    }
+
+    /**
      * Answers a member in doubt, unless it leads and steps down first. {@code reply} must not call the member.
      *
      * @param lost see {@link Testimony#lost}
@@ -263,8 +285,20 @@ public final class Raft {
 
     /** Takes an answer to {@link Effects#inquire}. */
     public void hear(Inquiry asked, Testimony testimony) {
-        if (doubt != null) {
+        if (homecoming != null) {
+            homecoming.hear(testimony);
+            endHomecomingIfOver();
+        }
+        // Under the same voters a floor would take more of them, and a survey would use up a term for nothing.
+        if (doubt != null && mayNeedAWord()) {
             doubt.hear(asked, testimony);
+        }
+    }
+
+    private void endHomecomingIfOver() {
+        if (homecoming != null && homecoming.isOver(effects::vouches)) {
+            homecoming = null;
+            doubt = null;
         }
     }
 
@@ -274,7 +308,7 @@ public final class Raft {
      * @param leastTerm should be past any term that it may have forgotten
      */
     public void trust(long leastTerm) {
-        if (doubt != null) {
+        if (mayNeedAWord()) {
             enterTerm(Math.max(leastTerm, term()), self);
             prove();
         }
@@ -283,6 +317,7 @@ public final class Raft {
     private void prove() {
         if (doubt != null) {
             doubt = null;
+            homecoming = null;
             output.write(new Write.Proven());
         }
     }

@@ -218,6 +218,37 @@ final class PutBackSchedule {
         demandRefusalUntilTheWitnessesReturn();
     }
 
+    /** One of those behind knows of the move, but not what was confirmed after it. Only the other reaches both it and the first host. */
+    void undoAMoveBehindAGoBetween() {
+        Node unaware = behind.getFirst();
+        Node aware = behind.getLast();
+        world.network().isolate(unaware);
+        Runnable moveBack = rebooted.moveToAnotherHost();
+        SimulatedDisk oldData = rebooted.dataDisk().copy();
+        SimulatedDisk oldConfig = rebooted.configDisk().copy();
+        rebooted.start();
+        await(rebooted::ready);
+        aware.kill();
+        write();
+
+        assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
+                .isTrue();
+        witnesses.forEach(Node::kill);
+        world.network().heal();
+        world.network().cut(rebooted.id(), aware.id());
+        world.network().cut(aware.id(), rebooted.id());
+        rebooted.expectDamage();
+        moveBack.run();
+        rebooted.start();
+        scheduler.runFor(3000);
+        aware.start();
+        assertThat(scheduler.runUntil(() -> world.groups().stream().anyMatch(Group::hasElected), 10_000))
+                .as("an election with the disk that was left behind")
+                .isFalse();
+        world.network().heal();
+        demandRefusalUntilTheWitnessesReturn();
+    }
+
     void deliverATrueWordToALaterRun() {
         Runnable putBack = takeImage();
         write();

@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.io.FormatVersion;
 import clickledger.simulation.world.Violation;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -71,6 +72,18 @@ class PutBackTest {
         run(nodes, PutBackSchedule::undoAMoveBesideNewMachines);
     }
 
+    /** No marks are passed on then. So it is too if the voters change before they have been. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMoveCanBeUndoneBesideNewMachinesBeforeAnUpgradeIsFinished(int nodes) {
+        run(nodes, 3, PutBackSchedule::undoAMoveBesideNewMachines);
+    }
+
+    @Test
+    void aNodeThatMissedAMoveMakesNoQuorumOfTheOldDiskAndOneThatKnows() {
+        run(5, PutBackSchedule::undoAMoveBehindAGoBetween);
+    }
+
     @Test
     void bootMarksLastWhileTheirNodeRuns() {
         new PutBackSchedule(FIRST_SEED, 3).runForLongAndRestartInABareMajority();
@@ -109,9 +122,13 @@ class PutBackTest {
     }
 
     private static void run(int nodes, Consumer<PutBackSchedule> story) {
+        run(nodes, FormatVersion.newest(), story);
+    }
+
+    private static void run(int nodes, int formatVersion, Consumer<PutBackSchedule> story) {
         Runs.all(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
-                    story.accept(new PutBackSchedule(seed, nodes));
+                    story.accept(new PutBackSchedule(seed, nodes, formatVersion));
                     return seed;
                 });
     }

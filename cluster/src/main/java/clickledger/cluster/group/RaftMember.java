@@ -111,6 +111,9 @@ public final class RaftMember {
         sender = new Sender(machine.loop(), network, this::unreadable);
         Tuning tuning = ElectionTiming.tuning(network.memberBytes());
         raft = new Raft(disk.self(), disk.takeStored(), disk.isProven(), tuning, new Wiring());
+        if (disk.mayHaveRunElsewhere()) {
+            raft.comeHome();
+        }
         leadership = new Leadership(raft, machine.loop(), this::step);
         status = new Status(raft.term(), false, raft.log().voters());
         feed = new ReplicaFeed(raft.log());
@@ -161,9 +164,14 @@ public final class RaftMember {
         return failure;
     }
 
-    /** Whether its log has yet to be proven current, and to get its boot mark. For any thread. */
+    /** Whether its log has yet to be proven current, and to get its boot mark, or has one from before the voters changed. */
     public boolean isInDoubt() {
-        return !disk.isProven();
+        return !disk.isProven() || raft.mayNeedAWord();
+    }
+
+    /** Whether it has its boot mark, and its {@link Raft#comeHome homecoming} is over too. */
+    public boolean isProven() {
+        return disk.isProven() && !raft.isInDoubt();
     }
 
     /** See {@link Raft#trust}. */
@@ -451,6 +459,11 @@ public final class RaftMember {
         @Override
         public boolean knowsThisRun(MemberId other) {
             return disk.isRunKnownTo(other.node());
+        }
+
+        @Override
+        public boolean vouches(MemberId other) {
+            return disk.isVouchedForBy(other.node());
         }
 
         @Override

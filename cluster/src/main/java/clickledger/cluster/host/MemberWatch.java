@@ -129,7 +129,7 @@ final class MemberWatch {
         } else if ((instance.isLeading()
                         || (known != null && instance.isOpen() && instance.appliedIndex() >= known.commitIndex()))
                 && !instance.awaitsFiles()
-                && !member.isInDoubt()) {
+                && member.isProven()) {
             admission = null;
             keeper.on(new Event.CaughtUp());
         }

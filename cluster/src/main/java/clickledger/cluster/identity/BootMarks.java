@@ -7,6 +7,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.raft.MemberId;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * How far each proven log has come since the machine booted. No image of the machine has these marks, so a log that covers its
@@ -18,6 +20,8 @@ final class BootMarks implements Closeable {
     /** The run that each log last began here. A kill can come between that run's first sync and its first mark. */
     private final MarkFile runs;
 
+    private final Set<MarkFile.Key> begun = ConcurrentHashMap.newKeySet();
+
     BootMarks(Disk boot) throws IOException {
         file = new MarkFile(boot, "boot.marks");
         runs = new MarkFile(boot, "boot.runs");
@@ -26,6 +30,12 @@ final class BootMarks implements Closeable {
     /** For an incarnation that has just been drawn, and so has promised nothing. */
     void begin(ShardId shard, MemberId log) throws IOException {
         write(shard, log, Mark.NONE);
+        begun.add(key(shard, log));
+    }
+
+    /** Whether this very process drew the incarnation. */
+    boolean hasBegun(ShardId shard, MemberId log) {
+        return begun.contains(key(shard, log));
     }
 
     /**

@@ -53,6 +53,11 @@ final class OpenLog implements PhysicalLog.MarkStore {
         return stored.undeletedIncarnations();
     }
 
+    @Override
+    public boolean mayHaveRunElsewhere() {
+        return !stored.bootMarks().hasBegun(stored.shard(), self);
+    }
+
     /** A log that some node has contradicted has failed, and no longer asks. */
     @Override
     public boolean isVouchedForBy(int node) {

@@ -45,6 +45,11 @@ public final class PhysicalLog implements RaftLog {
             return List.of();
         }
 
+        /** See {@link RaftLog#mayHaveRunElsewhere}. */
+        default boolean mayHaveRunElsewhere() {
+            return false;
+        }
+
         boolean isVouchedForBy(int node);
 
         /** See {@link RaftLog#isRunKnownTo}. */
@@ -155,6 +160,11 @@ public final class PhysicalLog implements RaftLog {
     @Override
     public boolean isProven() {
         return proven;
+    }
+
+    @Override
+    public boolean mayHaveRunElsewhere() {
+        return proven && witnesses.mayHaveRunElsewhere();
     }
 
     @Override

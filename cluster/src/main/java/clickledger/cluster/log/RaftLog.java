@@ -40,6 +40,11 @@ public interface RaftLog {
     /** Whether it has a boot mark, from its start or since a {@link Write.Proven}. For any thread. */
     boolean isProven();
 
+    /** Whether it began proven by the boot mark of an earlier process, which knows nothing of other hosts. */
+    default boolean mayHaveRunElsewhere() {
+        return false;
+    }
+
     /** Those of this shard that this machine has run, but for the logs that it has deleted on purpose. */
     List<Long> undeletedIncarnations();
 
