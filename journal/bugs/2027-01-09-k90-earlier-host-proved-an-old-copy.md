@@ -19,7 +19,7 @@ The day sealed with 101 of 401 confirmed clicks. Two run folders on one machine 
 **Cost.** A stop of 5 minutes counts as a reboot, and so does the first start after 0.4.0, which kept no lease. That matters only in a bare majority.
 After a reboot a log waits for one more sync and round trip, and it stays in doubt while it can reach only the leader.
 
-**Still open: a move that needed a word.** No rule closes it that lets a crashed process vote again at once. Take two runs of three nodes. In both, node 3 is cut off, and then node 2 is killed on X.
+**A move that needed a word,** which has [since been fixed](2027-01-10-undone-move.md) by delaying the word. No rule closes it that lets a crashed process vote again at once. Take two runs of three nodes. In both, node 3 is cut off, and then node 2 is killed on X.
 
 | | run A | run B |
 |---|---|---|
@@ -31,7 +31,7 @@ Nothing in B touches X or reaches node 3, so the two have the same files, clocks
 0.4.0 picked none, and loses B. [Doubt at every start](../decisions/permissions-name-their-use.md) picks all, and stops A. The lease picks the long ones. It stays, since an operator will seldom move a node, vouch for it and move it back in less.
 Nor can Y refuse B: it can't tell whether X is gone for good, which is when the word is needed. It could only delay the word until X's lease is over, by a clock again.
 
-A is `PutBackTest.aBareMajorityOfKilledProcessesNeverWaits`. B is `aMoveThatIsUndoneAtOnceLosesNothing`, which is marked as a known issue.
+A is `PutBackTest.aBareMajorityOfKilledProcessesNeverWaits`. B is `aMoveThatIsUndoneAtOnceLosesNothing`, which was marked as a known issue.
 The gap also opened if those who heard of the run on Y all forgot it within the 5 minutes: by a crash before they had stored its mark, or by being replaced. Both have [a fix of their own](2027-01-10-new-machine-never-heard-of-a-move.md).
 
 **Tests.** `PutBackTest.theBootMarksOfAnEarlierHostProveNoLaterCopy` failed in 6 of its 12 schedules before the fix, and `bootMarksEndMinutesAfterTheirNodeHasLeft` forked. `BootMarksTest` has each rule alone.

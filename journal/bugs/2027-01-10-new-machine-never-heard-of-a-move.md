@@ -34,7 +34,7 @@ Only the third was run.
 **Cost.** Each second's answers carry a mark of each other voter. A new run costs each other node a sync of its marks, and a rebooted log asks once more, 50 ms later.
 A node that can't sync its configuration folder doesn't count toward proving another, and doesn't become a voter. None of this was timed.
 
-**Still open,** by the code; neither was run.
+**Left open,** by the code, and [since fixed](2027-01-10-undone-move.md).
 
 - Before `upgrade finish` no marks are passed on, so the bug stays until then.
 - A change of voters that is decided while the mark is still on its way to the leader leaves a voter without it, until that one next asks, within a second.

@@ -27,3 +27,4 @@ A slot is used again once a shown mark that covers it is synced. Two slots would
 
 **Tests.** `PeerMarksTest.aMarkThatWasPassedOnOutlastsOldDisksWithMoreRecords` and `everyRunThatWasPassedOnIsKept` fail without the fix.
 `aMarkThatWasPassedOnNeverReplacesOneThatWasShown` now cuts one more link, since the node that was to know no better now keeps what it hears over that link, and refuses the old disk too.
+On five real nodes the check's script lost 200 of 200 before, and none after, in one run each. That build also had [the homecoming](2027-01-10-undone-move.md), which refuses this disk by itself, but the passed mark was seen to stay. The script is deleted.

@@ -45,8 +45,8 @@ final class Homecoming {
         Voters now = latest.voters();
         List<MemberId> newcomers =
                 now.all().stream().filter(voter -> !own.contains(voter)).toList();
-        Predicate<MemberId> agrees = voter ->
-                voter.node() == self.node() || (now.contains(voter) && witnesses.contains(voter) && vouches.test(voter));
+        Predicate<MemberId> agrees = voter -> voter.node() == self.node()
+                || (now.contains(voter) && witnesses.contains(voter) && vouches.test(voter));
         return newcomers.size() <= 1 && own.isQuorum(agrees) && now.isQuorum(agrees);
     }
 

@@ -15,6 +15,7 @@ import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.HeldPorts;
 import clickledger.cluster.net.PeerTransport;
@@ -276,6 +277,10 @@ final class TestCluster implements AutoCloseable {
                         home.resolve("boot"),
                         () -> Instant.now().plusMillis(clockOffsetMs));
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
+                transport.serve(
+                        ReleaseReport.Read.class,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                new ReleaseReport(ReleaseReport.THIS_RELEASE, FormatVersion.newest(), format)));
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
                 Peers peers = new Peers(
                         transport,
