@@ -235,6 +235,7 @@ class ReplicationTest {
         }
     }
 
+    /** It waits first, since the newcomer might not know if it had run on another host meanwhile. */
     @Test
     void aVoterThatMissedAMoveElectsTheNewcomer() throws IOException {
         try (TestCluster cluster = TestCluster.started(root, 4, 3)) {
@@ -252,6 +253,11 @@ class ReplicationTest {
             cluster.node(voters.get(0)).stop();
 
             absent.start();
+            await().until(() -> CompletableFuture.supplyAsync(
+                            () -> absent.host.member(SHARD).filter(RaftMember::isInDoubt), absent.loop())
+                    .join()
+                    .isPresent());
+            absent.loop().execute(() -> absent.host.member(SHARD).orElseThrow().trust());
 
             cluster.assertNothingLost();
         }
