@@ -29,6 +29,8 @@ None of these was built.
 
 **Cost.** After a reboot in a bare majority, `nodes trust` works only 5 minutes after the node's start. A restarted replica takes part one round trip later, and must itself reach a majority.
 One that missed a change of voters may wait in a bare majority. None of this was timed, and the click path is untouched.
+Two tests had such a voter serve beside the newcomer alone, which is just how the second case looks from there. `ReplicationTest.aVoterThatMissedAMoveElectsTheNewcomer` now demands the doubt and gives a word.
+`MembershipTest.aNodeThatMissedASwapServesWithTheNewNode` gave one only after a reboot, and now does so after a kill too.
 
 **Limits.** Two voters that were added and removed again while the node ran on Y are covered only by passed marks. A node of 0.4.0 vouches for a run before it has stored its mark.
 The simulation's hosts keep their names through a reboot, so only its moves wait for a word. The model in `Doubt.java` has no peers' marks and was not changed: both rules only make a log wait, or send it through the modelled doubt.

@@ -65,6 +65,8 @@ class MembershipTest {
         world.node(3).crash();
         world.node(2).crash();
         world.node(1).start();
+        // After a mere kill, that is once it has heard of the new node.
+        await(world.node(1)::isInDoubt);
         inspector.trustAfterRefusal();
 
         add();
