@@ -1,25 +1,27 @@
-# After lost disks, a shard goes on from a former voter though a survivor has everything (open)
+# After lost disks, a shard went on from a former voter
 
-**Found by** the independent check of the operator's tools in pairs, made by a model.
+**Found by** the independent check of the operator's tools.
 
-**The promise.** Going on from the survivors "keeps all that their sound logs hold, and loses what only the lost disks had" ([the runbook](../../docs/runbooks.md#shardhasnoleader)).
+**How it showed.** Node 3 was down and was drained, so node 4 took its replicas. 15 days later nodes 1 and 2 were lost, and the runbook was followed on every node.
+The shards went on from node 3's old logs, and node 4 gave up its history as a fork. A day that had been sealed with 400 clicks was sealed again with 100.
+In a second case the only survivor's log named a voter that had since been removed, and no shard ever went on.
 
-**How it showed.** On real nodes with one click shard:
+**Cause.** `ForcedReconfiguration` asked all the voters of its own log, and only those. An old log names old voters.
 
-1. Node 3 of three was down. Node 4 was added, and node 3 drained.
-2. More clicks were confirmed, and their day was sealed with 400.
-3. Nodes 1 and 2 were lost. They got new machines with `--survivor`, and node 3 was started too.
-4. `lost-disks-are-gone` was created on each node in turn, 5 s apart.
+**Fix.** Once its voters are no quorum, a node asks every node, with a new question that starts no replica. It goes on only if its log is the latest of all.
 
-All shards went on from node 3's old logs. Node 4, which was up and had everything, took that for a fork and dropped its history. The day was sealed anew, in two runs of two.
-Where it was a day old, `set-aside resend` brought the clicks back, under another hash. Where it was 15 days old, 300 were too old to bill, and **the day was sealed with 100 clicks.**
-With no consent on node 3, the seal and all clicks stayed.
+- It waits for each node that any answering node knows, from its roster or as a caller. The simulation showed that the rosters alone are not enough: all may predate a survivor that is running.
+- It doesn't wait for a removed node, which is no voter afterwards.
+- A newcomer that had yet to vote may go on too. Otherwise the others would wait for its log for ever.
 
-**A second case.** Node 3 was down while node 4 took the place of node 2, which was removed. Then the data disks of nodes 1 and 4 were lost.
-No shard went on in a minute after the consent: it "can go on without lost disks only once all its nodes answer: node 2 is not a member". That ran once. It held if node 3 had come back before the loss.
+**Not chosen.** Waiting only for the roster's targets. A move may be under way or called off, so the latest log may be on any node, even a drained one.
 
-**Cause.** `ForcedReconfiguration.revive` asks only the voters that the node's own log names. An old log names old voters. So it never asks node 4, and waits for a node that no longer exists.
+**Cost.** Every node of the roster must run, and no longer only the shard's. One that is dead for good needs an empty machine at its address, as a lost voter does.
+Format 4 has two more messages. A node of 0.4.0 is asked the old question, and starts an empty replica, which the next leader removes. Each call between nodes costs one more comparison.
 
-**Fix.** None yet. The node could also ask the roster's other nodes, and go on only from the latest log of all. A removed node could count as empty.
+**What is left.** A survivor that still runs 0.4.0 decides by the old rule, so the runbook says to upgrade it first. A survivor that is not started, and that no running node has heard of, can't be waited for.
 
-**Test.** None yet.
+**On real nodes** both cases show before the fix, and are gone after it. Both controls hold. So does the first case with only the former voter on this release, beside three nodes of 0.4.0.
+
+**Test.** `LostDisksSchedule`, in `ConsensusSimulationTest`. No schedule had lost most disks after a move that a node had missed. Without the fix, its three kinds failed for 24, 50 and 50 of 50 seeds.
+`ForgottenRosterTest` let a shard go on while two nodes of the roster were away, and now starts them.

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Random schedules of the consensus and identity layer. docs/internals/simulation.md says how to run more, or to follow one. */
 class ConsensusSimulationTest {
@@ -75,6 +77,17 @@ class ConsensusSimulationTest {
                 seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
                 seed -> new MembershipSchedule(seed).run());
         assertThat(destroyed).matches(all -> all.size() < 100 || all.contains(2), "some schedule destroys two nodes");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void everyScheduleOfLostDisksKeepsWhatASurvivorHas(LostDisksSchedule.Change change) {
+        Runs.all(
+                LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SCHEDULES, 60))
+                        .boxed()
+                        .toList(),
+                seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
+                seed -> new LostDisksSchedule(seed, change).run());
     }
 
     @Test

@@ -39,7 +39,7 @@ class ForgottenRosterTest {
     @Test
     void theControlShardTakesBackTheRosterThatTheNodesKnow() throws IOException {
         addTwoNodesUnseen();
-        goOnFromTheSurvivor(last);
+        goOnFromTheSurvivor(last, world.node(4), world.node(5));
         scheduler.runFor(5000);
 
         assertThat(inspector.ask(ShardId.CONTROL, new RosterChange.Read())).isEqualTo(last);
@@ -66,7 +66,8 @@ class ForgottenRosterTest {
         scheduler.runFor(3000);
     }
 
-    private void goOnFromTheSurvivor(Roster givenToNewMachines) throws IOException {
+    /** Each node that the roster names must be started. */
+    private void goOnFromTheSurvivor(Roster givenToNewMachines, Node... added) throws IOException {
         for (Node node : lost) {
             FirstDisks founding = FirstDisks.read(node.configDisk()).orElseThrow();
             node.mount(node.newDisk(), node.newDisk());
@@ -75,6 +76,7 @@ class ForgottenRosterTest {
         }
         world.groups().forEach(Group::forgetApplied);
         lost.forEach(Node::start);
+        List.of(added).forEach(Node::start);
         survivor.start();
         survivor.dataDisk().replace("lost-disks-are-gone", new byte[0]);
         await(() -> !world.group(ShardId.CONTROL).leaders().isEmpty());

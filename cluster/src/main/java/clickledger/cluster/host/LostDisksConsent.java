@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +77,11 @@ final class LostDisksConsent {
         usedUp.add(shard);
     }
 
-    /** A node that answers with a second log has had another loss. */
-    void noteAnswer(ShardId shard, MemberId log) {
-        MemberId first = present.computeIfAbsent(new Seat(shard, log.node()), _ -> log);
-        if (!first.equals(log) && usedUp.add(shard)) {
-            LOG.warn("{} no longer holds for {}, since node {} has another log now", FILE, shard, log.node());
+    /** A node that answers with a second log, or with none after one, has had another loss. */
+    void noteAnswer(ShardId shard, int node, @Nullable MemberId log) {
+        MemberId first = present.computeIfAbsent(new Seat(shard, node), _ -> log);
+        if (!Objects.equals(first, log) && usedUp.add(shard)) {
+            LOG.warn("{} no longer holds for {}, since node {} has lost the log that it had", FILE, shard, node);
         }
     }
 

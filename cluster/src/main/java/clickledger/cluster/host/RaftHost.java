@@ -81,7 +81,7 @@ public final class RaftHost implements ReplicaHost {
         this.factories = factories;
         loop = services.loop();
         spread = new LeaderSpread(services);
-        revival = new ForcedReconfiguration(services, keepers, consent, this::keepLostReplica);
+        revival = new ForcedReconfiguration(services, keepers, consent, this::keepLostReplica, () -> knowsItsReplicas);
     }
 
     /**

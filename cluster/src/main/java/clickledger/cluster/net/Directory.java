@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * The cluster's members, as this node last learned them, and which machines count. Each replacement raises a node's generation,
@@ -25,6 +27,7 @@ public final class Directory {
     private final int self;
     private final int ownGeneration;
     private final Map<Integer, Integer> generations = new ConcurrentHashMap<>();
+    private final Set<Integer> callersAheadOfRoster = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<String> shutOut = new CompletableFuture<>();
     private volatile int formatVersion = FormatVersion.OLDEST_WRITTEN;
     private final AtomicReference<Optional<ShardMap>> shardMap = new AtomicReference<>(Optional.empty());
@@ -117,6 +120,20 @@ public final class Directory {
         return listing.find(node);
     }
 
+    /** The members' ids, and those of nodes that have called and are too new for this roster. */
+    public List<Integer> knownNodes() {
+        return Stream.concat(members().stream().map(Member::id), callersAheadOfRoster.stream())
+                .filter(node -> !hasRemoved(node))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** False for a node that is too new for this roster. */
+    public boolean hasRemoved(int node) {
+        return listing.hasRemoved(node);
+    }
+
     /** Completes with the reason once this machine learns that it has been replaced or removed, is too old, or is of a second founding. */
     public CompletableFuture<String> shutOut() {
         return shutOut;
@@ -134,6 +151,9 @@ public final class Directory {
         heard(self, caller.toGeneration());
         if (shutOut.isDone()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, shutOut.join());
+        }
+        if (node > listing.lastId()) {
+            callersAheadOfRoster.add(node);
         }
         boolean outdated = caller.fromGeneration() < generation(node);
         if ((outdated || listing.hasRemoved(node)) && !(request instanceof Unguarded)) {

@@ -10,6 +10,8 @@ public enum FormatGate {
     TESTIMONY(3),
     /** A log's files have a trailer in each sector, and are written over once they are trimmed. */
     RECYCLED_LOGS(3),
+    /** A node tells what it has of a shard without starting a replica of it. */
+    SEARCH_FOR_LOGS(4),
     /** An operator's word names the run of the node that it is for. */
     WORD_FOR_ONE_RUN(4),
     /** Nodes pass on the marks of a shard's voters, and a newcomer shows that it holds them. */

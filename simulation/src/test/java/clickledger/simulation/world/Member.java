@@ -53,7 +53,7 @@ public record Member(Node node, ShardId shard) {
                 .findAny();
     }
 
-    Optional<RaftMember> raft() {
+    public Optional<RaftMember> raft() {
         return node.program().flatMap(program -> program.host().member(shard));
     }
 
