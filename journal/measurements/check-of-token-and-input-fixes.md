@@ -23,7 +23,7 @@ Each row is one run.
 | Listings of clicks, left voids and credits, and exported credits, sent back in. Odd values of `status` | No sound row was refused |
 | Nine verdicts through the sink, with namesakes or nulls in their envelopes | No retracted one voided its click |
 | `local down` and `local up`, five times | No process outlived `down` |
-| Five of the new tests of tokens and `local down`, 375 runs on two cores beside ten busy loops | None failed |
+| Four of the new tests of tokens, 350 runs on two cores beside ten busy loops. `LocalClusterTest`, 25 runs, mostly without them | None failed |
 
 ## Small changes for the worse
 
