@@ -165,7 +165,9 @@ final class FieldMapping {
             throw passedOver("currency");
         } else if (item.path("currency").stringValue("").isEmpty()) {
             addCurrencies(record, item);
-            addCurrencies(record.at(costParent), item);
+            if (!costParent.matches()) {
+                addCurrencies(record.at(costParent), item);
+            }
         }
         return item;
     }
@@ -178,7 +180,7 @@ final class FieldMapping {
                     && text.length() <= MAX_CURRENCY_CHARACTERS
                     && NAME_OF_CURRENCY.matcher(name).find()
                     && !places.containsKey(name)) {
-                click.set(name, value);
+                click.set(freeName(name, click), value);
             }
         });
     }
@@ -203,9 +205,9 @@ final class FieldMapping {
         });
     }
 
-    /** An envelope and its content may each have a status. The cluster judges a name by its letters, and never judges a note. */
-    private static String freeName(String name, ObjectNode verdict) {
-        return verdict.hasNonNull(name) && !name.equalsIgnoreCase("note") ? freeName(name + "_", verdict) : name;
+    /** An envelope and its content may each have a status or a currency. The cluster judges a name by its letters, and never judges a note. */
+    private static String freeName(String name, ObjectNode item) {
+        return item.hasNonNull(name) && !name.equalsIgnoreCase("note") ? freeName(name + "_", item) : name;
     }
 
     /** Returns false if nothing was taken from this child. */

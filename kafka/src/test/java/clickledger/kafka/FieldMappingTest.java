@@ -175,7 +175,9 @@ class FieldMappingTest {
         assertThat(item(CLICKS, "{'cost_micros':5,'currency_code':'JPY','country':'JPN','n':7,'geo':{'ccy':'EUR'}}"))
                 .isEqualTo("{'cost_micros':5,'currency_code':'JPY'}");
         assertThat(item(CLICKS, "{'ccy':'USD','price':{'micros':5,'ccy':'jpy'}}", "cost_micros=/price/micros"))
-                .isEqualTo("{'cost_micros':5,'ccy':'jpy'}");
+                .isEqualTo("{'cost_micros':5,'ccy':'USD','ccy_':'jpy'}");
+        assertThat(item(CLICKS, "{'ccy':'JPY','price':{'micros':5,'ccy':'yen'}}", "cost_micros=/price/micros"))
+                .isEqualTo("{'cost_micros':5,'ccy':'JPY','ccy_':'yen'}");
         assertThat(item(CLICKS, "{'currency':'','ccy':'JPY'}")).isEqualTo("{'currency':'','ccy':'JPY'}");
         assertThat(item(CLICKS, "{'ccy':'Euro','league':'Euro'}")).isEqualTo("{'ccy':'Euro'}");
         assertThat(item(CLICKS, "{'currency':'USD','ccy':'JPY'}")).isEqualTo("{'currency':'USD'}");
