@@ -104,6 +104,21 @@ class DoubtfulRowsTest {
     }
 
     @Test
+    void soIsOneWhoseShardHasBeenDivided() {
+        resendAClickLate();
+        GrowthOperator growth = new GrowthOperator(schedule.world());
+        growth.want(1);
+        growth.awaitEnd();
+        skip(10);
+        assertThat(click()).isEqualTo(ItemStatus.DUPLICATE);
+
+        skip(15);
+
+        await(() -> resentFiles().isEmpty());
+        assertThat(operator.list()).anyMatch(item -> item.problem().contains("the attempt " + id + " of "));
+    }
+
+    @Test
     void aResentHistoryIsDeletedOnceItsNewStampsHaveChangedNothing() {
         resendAClickLate();
         skip(24);
@@ -154,8 +169,10 @@ class DoubtfulRowsTest {
 
     private ItemStatus click(long timeMs) {
         Attempt click = new Attempt(id, 1, 1, timeMs, 5, null);
+        ShardId owner =
+                schedule.world().roster().shardMap(schedule.world().spec()).clickShardOf(id);
         return inspector
-                .ask(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1))
+                .ask(owner, new StoreAttempts(AttemptRows.pack(List.of(click)), 1))
                 .status(0);
     }
 

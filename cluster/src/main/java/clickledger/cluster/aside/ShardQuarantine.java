@@ -5,7 +5,7 @@ import clickledger.cluster.aside.SetAside.Resent;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
-import clickledger.core.explain.Search;
+import clickledger.core.clicks.ResendStories;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -270,7 +270,8 @@ final class ShardQuarantine {
         if (group.isEmpty()) {
             return Steps.done();
         }
-        return leader.ask(new Search.ReadEnd())
+        // Only for its stamp. A divided shard takes no search that names no keys.
+        return leader.ask(new ResendStories(List.of(), true))
                 .thenCompose(end -> group.stream().allMatch(each -> each.drop.keptUntilMs() < end.stampMs())
                         ? recheck(group, memoryBytes)
                         : Steps.done())
