@@ -1,4 +1,4 @@
-# One rotten object stops all backups, all offloading, or a restore (open)
+# One rotten object stops all backups, all offloading, or a restore (partly open)
 
 **Found by** the independent check of the operator's tools in pairs, made by a model. It is the rest of [an earlier bug](2027-01-09-rotten-object-stops-backups.md).
 
@@ -20,6 +20,21 @@ Nothing was lost, and `status` or the command named the object. But the runbooks
 **Cause.** `S3BlobStore` takes each such error for one that may pass. `ShardBackup.namedBy` and `BackupFolder.makeRoom` let it end the backup. `OffloadStore.holds` lets it end the scrub's step, which comes before any offloading.
 By the code, the small objects `kept`, `scrubbed/…`, `to-prune/…` and the receipts do the same.
 
-**Fix.** None yet. Writing checked bytes again is always safe, so those callers could treat the error as `BackedUpFiles.has` does. A restore and a pruning must not take a 503 for a loss.
+**Fix.** An error still never counts as damage. It only leads to writing checked bytes again, or to deleting nothing. No format changes, and the click path is untouched.
 
-**Test.** None yet.
+- `OffloadStore.secure` replaces a copy on which the bucket fails, unless with 403. If the other copy is bad too, it throws the first error, so the file is not reported as lost.
+- `ShardBackup.namedBy` copies such a part again.
+- `makeRoom` prunes nothing, and doesn't count the snapshot as a suspect. The backup is taken and then fails in its pruning, as it does on a folder. Until the operator has emptied that snapshot, nothing is pruned, and the node that takes the backups doesn't advance its `complete_through`.
+- If it is the newest snapshot, that may be sound, and must stay guarded against another history's backup. So the cluster is checked against `history`, which must be past the snapshot before, if there was one. That one gives the files' numbers, but each file is asked for.
+
+The cost: an error that would have passed now causes one needless upload, or one backup that asks for the size of every file.
+
+**Still open.** No patch was tried for these, since each needs a proof of damage that a 503 doesn't give. MinIO's code `SlowDownRead` also stands for a lost read quorum.
+
+- A restore would leave out a file that may be sound.
+- `kept` and `scrubbed/` hold pruning back, so they can't count as missing. The same error on `to-prune/`, on an offload bucket's mark, or on the one snapshot that `--keep 1` has left is not handled either.
+- A receipt may be another history's only way to its file, so it is not replaced unread.
+
+**Tests.** `OffloadReaderTest.aCopyOnWhichItsBucketFailsIsReplacedByTheOther` and `suchACopyIsNeitherLostNorReplacedByAWrongOne`. In `BucketAnswersTest`: `aPartOnWhichTheBucketFailsIsCopiedAgain`,
+`aSnapshotOnWhichTheBucketFailsStopsOnlyThePruning`, `soDoesTheFirstWhileItIsTheOnlyOne`, `aFailureOnASnapshotIsNoFirstSignOfDamage` and `noBackupPassesOverANewestSnapshotWhoseHistoryIsUnknown`.
+The `@KnownIssue` tests are `aRestoreCanDoWithoutASealedFileOnWhichTheBucketFails`, `aBackupIsTakenThoughTheBucketFailsOnOneOfItsNotes` and `aReceiptOnWhichItsBucketFailsStopsNoScrub`.

@@ -9,17 +9,23 @@ import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up to a bucket whose answers to chosen calls are wrong or late. */
 class BucketAnswersTest {
@@ -158,6 +164,137 @@ class BucketAnswersTest {
         backUp(9);
 
         assertThat(folder.snapshots()).containsExactly("000001", "000002", "000003");
+    }
+
+    @Test
+    void aPartOnWhichTheBucketFailsIsCopiedAgain() throws IOException {
+        backUpSealedDays();
+        Set<String> rotten = rot(disk.paths("click-0/.*\\.part.*").getFirst());
+
+        backUp(3);
+
+        assertThat(rotten).isEmpty();
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"000001.snapshot", "000002.snapshot"})
+    void aSnapshotOnWhichTheBucketFailsStopsOnlyThePruning(String key) throws IOException {
+        backUp(3);
+        backUp(3);
+        rot(key);
+
+        for (int backups = 0; backups < 2; backups++) {
+            assertThatException().isThrownBy(() -> backUp(1)).withMessageContainingAll(key, "nothing was pruned");
+        }
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002", "000003", "000004");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+        bucket.put(key, new byte[0]);
+        fault = NONE;
+        backUp(1);
+        assertThat(folder.snapshots()).containsExactly("000005");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @Test
+    void soDoesTheFirstWhileItIsTheOnlyOne() throws IOException {
+        backUp(3);
+        rot("000001.snapshot");
+
+        assertThatException().isThrownBy(() -> backUp(3)).withMessageContaining("nothing was pruned");
+
+        fault = NONE;
+        assertThat(folder.snapshots()).containsExactly("000001", "000002");
+        assertThat(new BackupAudit(disk).lacking()).isEmpty();
+    }
+
+    @Test
+    void aFailureOnASnapshotIsNoFirstSignOfDamage() throws IOException {
+        backUp(3);
+        backUp(3);
+        fault = (method, key, sound) -> {
+            if (!method.equals("get") || !key.equals("000001.snapshot")) {
+                return sound.call();
+            }
+            if (disk.exists("000003.snapshot")) {
+                return flipped(key);
+            }
+            throw new IOException("503");
+        };
+
+        backUp(3);
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002", "000003");
+    }
+
+    @Test
+    void noBackupPassesOverANewestSnapshotWhoseHistoryIsUnknown() throws IOException {
+        backUp(3);
+        byte[] first = bucket.get("history").orElseThrow();
+        backUp(3);
+        bucket.put("history", first);
+        rot("000002.snapshot");
+
+        assertThatException().isThrownBy(() -> backUp(3)).withMessageContaining("503 for 000002.snapshot");
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "503 for kept")
+    void aBackupIsTakenThoughTheBucketFailsOnOneOfItsNotes() throws IOException {
+        backUp(3);
+        rot("kept");
+
+        backUp(3);
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000002");
+    }
+
+    @Test
+    @KnownIssue(failsWith = "503 for click-0/")
+    void aRestoreCanDoWithoutASealedFileOnWhichTheBucketFails() throws IOException {
+        backUpSealedDays();
+        String key = disk.paths("click-0/.*attempts-click-0-0000000000.*").getFirst();
+        bucket.put(key, flipped(key).orElseThrow());
+        restore();
+
+        rot(key);
+
+        restore();
+    }
+
+    private void restore() throws IOException {
+        Restore restore = Restore.of(folder, null, Map.of("offload.url", "unused"));
+        new Schedule(0, Setup.draw(0).withSpec(restore.snapshot().spec()), UnaryOperator.identity())
+                .world()
+                .restore(restore);
+    }
+
+    private void backUpSealedDays() throws IOException {
+        for (int day = 0; day < 8; day++) {
+            schedule.sendThenSkip(10, Duration.ofDays(1).toMillis());
+            schedule.world().scheduler().runFor(10_000);
+        }
+        backUp(3);
+    }
+
+    /** The bucket gives the object's size, but fails on its bytes until it is written again. Gives the keys that are still so. */
+    private Set<String> rot(String rottenKey) {
+        Set<String> rotten = ConcurrentHashMap.newKeySet();
+        rotten.add(rottenKey);
+        fault = (method, key, sound) -> {
+            if (method.matches("get|read|download") && rotten.contains(key.toString())) {
+                throw new IOException("503 for " + key);
+            }
+            Object answer = sound.call();
+            if (method.matches("put|upload")) {
+                rotten.remove(key.toString());
+            }
+            return answer;
+        };
+        return rotten;
     }
 
     /** All fall on one day, so that none is kept for being a day's last. */

@@ -214,15 +214,22 @@ public final class Backup {
     }
 
     private void prepare(long afterNumber, boolean recheck) throws IOException {
-        String sound = folder.newestSound().orElse(null);
-        Snapshot last = sound == null ? null : folder.read(sound);
+        Snapshot last;
+        boolean mayPassOverSound = false;
+        try {
+            String sound = folder.newestSound().orElse(null);
+            last = sound == null ? null : folder.read(sound);
+        } catch (IOException failure) {
+            last = folder.beforeNewest(failure).orElse(null);
+            mayPassOverSound = true;
+        }
         this.last = last;
         rechecks = recheck;
         cover(map);
         offer(ShardId.CONTROL, 0).map(Offer::checkpoint).ifPresent(this::coverMapOf);
         if (!folder.snapshots().isEmpty()) {
             try {
-                requireToContinue(last == null ? folder.history() : History.of(last));
+                requireToContinue(last == null || mayPassOverSound ? folder.history() : History.of(last));
             } catch (UncheckedIOException e) {
                 throw e.getCause();
             }
@@ -230,7 +237,8 @@ public final class Backup {
         if ((folder.store().isBucket() && mayNumber) || (last != null && last.numbers() != null)) {
             newNumber = afterNumber + 1;
         }
-        if (last != null && !recheck) {
+        // A sound newer one may have had the files of this one pruned.
+        if (last != null && !mayPassOverSound && !recheck) {
             for (ShardId shard : last.shardMap().allShards()) {
                 of(shard).buildOn(last.of(shard), Long.parseLong(folder.newest()));
             }

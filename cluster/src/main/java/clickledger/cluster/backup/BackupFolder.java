@@ -165,7 +165,26 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** That of the newest snapshot, for when all of them are damaged. */
+    /**
+     * For when the store fails on the newest snapshot, which may be sound all the same. It gives the one before, or nothing if the
+     * newest is the first. It throws the failure unless {@link #history} is the newest's, and so guards that against another history.
+     */
+    Optional<Snapshot> beforeNewest(IOException failure) throws IOException {
+        List<String> names = snapshots();
+        History history = SmallBlob.readUnlessDamaged(store, HISTORY, FORMAT, History.class)
+                .orElseThrow(() -> failure);
+        if (names.equals(List.of(nameOf(1)))) {
+            return Optional.empty();
+        }
+        Optional<Snapshot> before =
+                names.size() < 2 ? Optional.empty() : readUnlessDamaged(names.get(names.size() - 2));
+        if (before.isEmpty() || !history.isPast(History.of(before.get()))) {
+            throw failure;
+        }
+        return before;
+    }
+
+    /** That of the newest snapshot, for when that can't be read. */
     History history() throws IOException {
         return SmallBlob.readUnlessDamaged(store, HISTORY, FORMAT, History.class)
                 .orElseThrow(() -> new ConfigException("all snapshots in " + describe()
@@ -224,7 +243,7 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
 
     /** Ends a backup, whose files must all be there, and returns its name. It fails unless the newest is still the one that the backup began after. */
     String add(Snapshot snapshot, long afterNumber) throws IOException {
-        String name = String.format(Locale.ROOT, "%06d", afterNumber + 1);
+        String name = nameOf(afterNumber + 1);
         if (newestNumber() != afterNumber
                 || !store.putIfAbsent(name + SUFFIX, Durable.encode(FORMAT, snapshot))
                 || KeptNumbers.in(store).wasFreed(afterNumber + 1, newestNumber())) {
@@ -232,6 +251,10 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         }
         SmallBlob.write(store, HISTORY, FORMAT, History.of(snapshot));
         return name;
+    }
+
+    private static String nameOf(long number) {
+        return String.format(Locale.ROOT, "%06d", number);
     }
 
     IOException overtaken() {
@@ -244,14 +267,17 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
      */
     Set<String> makeRoom(int keep) throws IOException {
         Set<String> suspects = new HashSet<>();
+        boolean hasReadAll = true;
         for (String name : snapshots()) {
             try {
                 read(name);
             } catch (DamagedFileException | UnreadableException _) {
                 suspects.add(name);
+            } catch (IOException _) {
+                hasReadAll = false;
             }
         }
-        if (suspects.isEmpty()) {
+        if (hasReadAll && suspects.isEmpty()) {
             prune(keep, suspects, _ -> {});
         }
         return suspects;
@@ -358,9 +384,12 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
     private Optional<Snapshot> readToPrune(String name, boolean isNewest) throws IOException {
         try {
             return isNewest ? Optional.of(read(name)) : readUnlessDamaged(name);
-        } catch (UnreadableException e) {
+        } catch (BlobStore.ForbiddenException e) {
+            throw e;
+        } catch (IOException e) {
             throw new IOException(
-                    "nothing was pruned, because " + e.getMessage() + ". If that lasts, put an empty file in its place",
+                    "nothing was pruned, because " + e.getMessage()
+                            + ". If that lasts, and only for this snapshot, put an empty file in its place",
                     e);
         }
     }

@@ -87,6 +87,15 @@ record History(
                 ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)));
     }
 
+    /** Both must be of one folder. */
+    boolean isPast(History other) {
+        return entries() > other.entries();
+    }
+
+    private long entries() {
+        return indexes.stream().mapToLong(Long::longValue).sum();
+    }
+
     boolean fitsIn(ShardMap map) {
         return !stored.has(map.nextClickShard());
     }

@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.files.NamedFile;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -197,12 +198,13 @@ final class ShardBackup {
         return copiedBytes;
     }
 
+    /** Some stores fail for good on an object that has rotted, which a new copy mends. */
     private List<FileRef> namedBy(FileRef listed) throws IOException {
         try {
             return files.namedBy(listed);
-        } catch (DamagedFileException damage) {
-            if (!download(listed)) {
-                throw damage;
+        } catch (IOException | DamagedFileException failure) {
+            if (failure instanceof BlobStore.ForbiddenException || !download(listed)) {
+                throw failure;
             }
             return files.namedBy(listed);
         }

@@ -142,20 +142,42 @@ public final class OffloadStore {
 
     /** Reads its copy through, replaces it from the source if need be, and reads that back. Says whether it had to. */
     public boolean secure(ShardId shard, Receipt receipt, BlobStore.Source source) throws IOException {
-        boolean wasSound = holds(shard, receipt);
+        boolean wasSound = false;
+        IOException failure = null;
+        try {
+            wasSound = holds(shard, receipt);
+        } catch (BlobStore.ForbiddenException e) {
+            throw e;
+        } catch (IOException e) {
+            // Some stores fail for good on an object that has rotted.
+            failure = e;
+        }
         if (!wasSound) {
-            try (FileStore.Sink sink = blobs().create(receipt.objectKey(shard))) {
-                copy(receipt, source, sink);
-                sink.finish();
-            } catch (UncheckedIOException e) {
-                throw e.getCause();
-            }
-            if (!holds(shard, receipt)) {
-                throw notGivenBack(receipt.objectKey(shard));
+            try {
+                replace(shard, receipt, source);
+            } catch (DamagedFileException e) {
+                if (failure != null) {
+                    // Its copy may be sound, so the file is not known to be lost.
+                    throw failure;
+                }
+                throw e;
             }
         }
         keep(shard, receipt);
         return !wasSound;
+    }
+
+    /** The object changes only if the source gives exactly the receipt's bytes. */
+    private void replace(ShardId shard, Receipt receipt, BlobStore.Source source) throws IOException {
+        try (FileStore.Sink sink = blobs().create(receipt.objectKey(shard))) {
+            copy(receipt, source, sink);
+            sink.finish();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        if (!holds(shard, receipt)) {
+            throw notGivenBack(receipt.objectKey(shard));
+        }
     }
 
     /** It may have written wrong bytes by the time that it throws. */

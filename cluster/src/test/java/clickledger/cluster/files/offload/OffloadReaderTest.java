@@ -17,6 +17,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.disk.ColdCalls;
 import clickledger.storage.disk.Durable;
+import clickledger.testkit.KnownIssue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -46,6 +47,10 @@ class OffloadReaderTest {
 
     private final byte[] content = new byte[5 * Receipt.PIECE_BYTES + 17];
     private final Set<String> hanging = ConcurrentHashMap.newKeySet();
+
+    /** A bucket fails on these until they are written again. */
+    private final Set<Path> rotten = ConcurrentHashMap.newKeySet();
+
     private final CompletableFuture<Done> recovery = new CompletableFuture<>();
     private final AtomicLong freeBytes = new AtomicLong(10 * RESERVE_BYTES);
     private OffloadStores stores;
@@ -95,6 +100,40 @@ class OffloadReaderTest {
         assertThatThrownBy(() -> firstOfPiece(1)).isInstanceOf(Refusal.class);
         reader.mendDoubted(lost::addAll);
         assertThat(lost).containsExactly(new Offloaded.LostFile(SHARD, receipt.file()));
+    }
+
+    @Test
+    void aCopyOnWhichItsBucketFailsIsReplacedByTheOther() throws IOException {
+        for (String address : List.of("near", "far")) {
+            rotten.add(object(address));
+
+            assertThat(stores.mend(SHARD, receipt.file())).isTrue();
+
+            assertThat(rotten).isEmpty();
+            assertThat(object(address)).hasBinaryContent(content);
+        }
+    }
+
+    @Test
+    void suchACopyIsNeitherLostNorReplacedByAWrongOne() throws IOException {
+        for (List<String> addresses : List.of(List.of("near", "far"), List.of("far", "near"))) {
+            rotten.clear();
+            rotten.add(object(addresses.getFirst()));
+            Files.write(object(addresses.getFirst()), content);
+            Files.write(object(addresses.getLast()), new byte[content.length]);
+
+            assertThatThrownBy(() -> stores.mend(SHARD, receipt.file())).hasMessage("503");
+
+            assertThat(object(addresses.getFirst())).hasBinaryContent(content);
+        }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "503")
+    void aReceiptOnWhichItsBucketFailsStopsNoScrub() throws IOException {
+        rotten.add(folder.resolve("near").resolve(Receipt.keyOf(SHARD, receipt.file())));
+
+        assertThat(stores.mend(SHARD, receipt.file())).isTrue();
     }
 
     @Test
@@ -208,7 +247,15 @@ class OffloadReaderTest {
         BlobStore objects = new FolderBlobStore(new LocalDisk(folder.resolve(address)), _ -> "drafts");
         return new OffloadStore(
                 address,
-                () -> WatchedCalls.of(BlobStore.class, objects, (_, _) -> {
+                () -> WatchedCalls.of(BlobStore.class, objects, (method, arguments) -> {
+                    if (arguments != null && arguments[0] instanceof String key) {
+                        Path object = folder.resolve(address).resolve(key);
+                        if (method.matches("create|put")) {
+                            rotten.remove(object);
+                        } else if (method.matches("get|download") && rotten.contains(object)) {
+                            throw new IOException("503");
+                        }
+                    }
                     if (hanging.contains(address)) {
                         recovery.join();
                     }
