@@ -29,6 +29,8 @@ By the code, the small objects `kept`, `scrubbed/…`, `to-prune/…` and the re
 
 The cost: an error that would have passed now causes one needless upload, or one backup that asks for the size of every file.
 
+On a real node and MinIO, the check's script failed for the first three objects before the fix, and held after it, as did its controls. Each ran once.
+
 **Still open.** No patch was tried for these, since each needs a proof of damage that a 503 doesn't give. MinIO's code `SlowDownRead` also stands for a lost read quorum.
 
 - A restore would leave out a file that may be sound.
