@@ -8,4 +8,4 @@
 
 **Fix.** It counts both. The test is made only for a call that has failed.
 
-**Test.** `RouterTest.everyNodeHearsOfTheOldestClickThatALeaderRefused` runs with both forms. The new case failed without the fix.
+**Test.** `RouterTest.clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode` runs with both forms. The new case failed without the fix.

@@ -11,6 +11,6 @@ Rows that have waited all that day lose nothing by it, since the time's own run 
 
 A shorter patience would lose the backlog that waits for a shard with full disks. A node can't tell that from a stray failure.
 
-**Later,** heartbeats came to [tell how old the failed clicks are](2027-01-10-flapping-node-holds-the-time.md). Since then live clicks wait a day only for a backlog, or before `upgrade finish`.
+**Still open.** Live clicks wait a day, unless an operator confirms the time. `BacklogTest.withNoBacklogTheyHoldLiveClicksForUnderAnHour` is expected to fail.
 
-**Tests,** in `BacklogTest`. All three cases of `beforeTheUpgradeIsFinishedWritesThatKeepFailingHoldLiveClicksForADay` failed without the fix, and so did `aBacklogThatIsSeenStillHoldsTheTimeAfterADayOfFailedWrites`.
+**Tests,** in `BacklogTest`. All three cases of `writesThatKeepFailingHoldLiveClicksForADay` failed without the fix, and so did `aBacklogThatIsSeenStillHoldsTheTimeAfterADayOfFailedWrites`.

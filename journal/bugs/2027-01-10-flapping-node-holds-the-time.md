@@ -1,4 +1,4 @@
-# One node that came and went kept the time from catching up
+# One node that comes and goes keeps the time from catching up (open)
 
 **Found by** the independent check of the slower catch-up, made by a model, in [the fix for a backlog from before the stop](2027-01-10-restart-forgets-a-waiting-backlog.md). It is new with that fix.
 
@@ -19,48 +19,39 @@ Each ran once. While the node hung now and then, no sender saw a failed write. `
 **Cause.** A node that has started pulls only after two minutes in which no click shard changed its leader. `LeaderSpread` gives the node a lead back some 15 s after each fault, so each fault changes a leader twice.
 Its doubling wait did not stop that in 14 hangs. Before the fix, the first step of 17.5 h needed no such two minutes.
 
-**Fix.** A change of leader or a failed write stood for a sender that might be waiting unseen. The node that takes such a sender's request does see it.
-
-- A heartbeat now carries the oldest event time of the clicks that its node failed to have stored, in place of a flag. Every node takes that for a backlog's front. It includes clicks that a stalled shard's queue had no room for.
-- What stays unseen is a request whose node is lost before it can tell. So a node that has always led some click shard for 10 minutes goes by the slowest backlog of that span, whatever the other shards' leads did. The rule of two calm minutes is unchanged.
-- Such a node no longer counts the clicks anew when it takes over another shard, since a long leap needs 5 minutes of counting.
-- While the time lags, `LeaderSpread` moves a lead only to narrow a gap, so no node gives up its last one.
+**Why it stays open.** The check proposed that another shard's change of leader count only if a write failed, since every node hears of that once an upgrade is finished.
+But only the node that took the request tells of its failure, and only while it answers heartbeats. If that node hangs or dies, as this one does, the change of leader is the only sign that a sender waits.
+The other leaders may be offered the repeated request, but a click counts once, so that shows them no backlog. A delay that an operator can end is better than that loss.
 
 | option | result |
 |---|---|
-| `LeadWatch` compares only the node's own leads | Built earlier, and run in the model. A sender that tries every 50 s, and loses two requests with a leader, had its next 100 clicks rejected |
-| The fix, looking back 2 minutes | Lost that sender's clicks too, and those of 4 of 40 seeds |
-| The 10 minutes, with no event times in heartbeats | Lost the backlog that waits for a shard, in 7 of 15 cases |
-| Add up the time in which each shard listened | Not built. A shard that stays down never listens, and short faults can meet each of a sender's tries |
-| Only the change to `LeaderSpread` | Not built. It does nothing for failed writes, or for a shard that is down |
+| `LeadWatch` compares only the node's own leads. A failed write or a shard with no leader still counts | Built, in one line, and run in the model alone. It ended the wait, and passed the 182 cases that `BacklogTest` had. But a sender that tries every 50 s, and loses two requests with a leader, had its next 100 clicks rejected |
+| The same, and a short time with no leader doesn't count either | Not built. It believes more than the first, and so loses the same clicks |
+| Either, for the first step alone | Not built. It takes a second kind of view. By the code, the same two requests would then lose a backlog from before the stop |
+| `LeaderSpread` gives no lead back while the time lags | Not built by itself. It leaves the rule alone. It ties the placing of leads to the clock, and leaves them uneven for a whole catch-up. It was built later, as a part of the next option |
+| A long view of 10 minutes, with the times of failed clicks in heartbeats | [Built, merged and undone](#the-long-view): it lost backlogs on real nodes |
 
-**Cost.** Amid faults each step after the first takes 10 minutes. A sender is now passed if for 10 minutes each of its tries dies with its node, or is refused unread, where moving leads happened to hold the time for a day.
-The manual already excepts one that reaches no shard for a minute. One field of format 4's heartbeat changed. On the click path, only a write that has failed does more: its event times are read. That was not timed.
+`status` now says that changes of leader can delay the pull by a day. The manual's list of waits and the runbook say so too.
 
-**Still open.** Live clicks wait for a day, as before, if faults go on before `upgrade finish`, a link between nodes keeps failing, or every node loses all its leads in every 10 minutes.
-`beforeTheUpgradeIsFinishedItHoldsLiveClicksForADayAtMost` has the first case's limit. They also wait for a single old click whose write keeps failing, since it may be all that is left of a backlog's request.
+**Tests,** in `BacklogTest`. `aLeadThatKeepsMovingDoesNotHoldUpTheFirstStep` is expected to fail, and passed with the first option. `aBacklogWhoseRequestsDieWithALeaderIsNotPassed` failed with that option, and passes without it.
+`aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost` shows the day's limit, where one node keeps its lead. The script was not run again, since the rule is unchanged.
 
-**Tests.** Each failed with its part of the fix taken out. In `BacklogTest`, whose model now has a term for each shard and a gateway that tells of failures:
+**Script.** `system-tests/src/test/resources/known-issues/operator/flapping_node_holds_the_time.py`.
+In its one run, with a hang in every 68 s, the bug did not show. The guess is that the doubling wait then keeps the leads away. It now has the 93 s of the run above, and was not run with them.
 
-| part | tests |
-|---|---|
-| The view of 10 minutes | `aLeadThatKeepsMovingCostsTenMinutesAStepAfterTheFirst`, `withNoBacklogTheyHoldLiveClicksForUnderAnHour`, `aShardWithNoLeaderDoesNotHoldUpTheFirstStep`, and 37 of 40 seeds of `amidFaultsThatNeverEndABacklogIsTakenWholeAndTheTimeCatchesUp`. With the fix, 150 seeds passed |
-| It begins only once failures are told | `norIsOneWhoseFailuresAreToldOnlyFromNowOn` |
-| Failed clicks are a front | `norIsOneThatAShardRefuses`, `norIsOneWhoseShardHasNoLeaderForHours`, `aBacklogWhoseShardStaysDownHoldsLiveClicksForADay`, and `ShardQueueTest.theClockHearsOfClicksThatASilentShardHasNoRoomFor` |
-| No new count | Two cases of the first test |
-| The last lead stays | `ReturningNodeTest.whileTheTimeLagsItGetsNoNodesLastLead` |
+## The long view
 
-`aShardWithNoLeaderDoesNotHoldUpTheFirstStep` is back with its old limit. Two tests of a day's wait now run before `upgrade finish`, where that wait remains.
-The [three tests that got more minutes](2027-01-10-pauses-around-a-repeat.md) keep them: a step in calm still takes 2 minutes. No test covers that a leader out of reach ends the long view.
+[The patch](../experiments/long-view.patch) has this attempt and its tests. A heartbeat carried the oldest event time of the clicks that its node had failed to have stored, and every node took that for a backlog's front.
+A node that had led some click shard for 10 minutes went by the slowest backlog of that span, whatever the other leads did. And while the time lagged, no node sent its last lead home.
 
-**On real nodes.** Three nodes on busy cores, with 30 live clicks a second. Each ran once, and none without its fault. No seal was checked.
+It ended the wait. On real nodes, one run each, live clicks were confirmed within 16 minutes beside a node that hung 8 s in every 93, and after 896 s beside a shard that stayed down. A backlog of 30 h was taken whole amid a kill every 85 s.
+In the model it passed 150 seeds of endless faults. Looking back only 2 minutes lost clicks in 4 of 40 seeds, and leaving the event times out in 7 of 15 cases.
 
-| stop | fault | before the fix | with it |
-|---|---|---|---|
-| 1 h | A node hangs for 8 s in every 93 | No live click confirmed in 16 minutes | Confirmed within them |
-| 1 h | A shard with one replica stays down | Still lagged after 18 minutes | Caught up after 896 s |
-| 10 h | The only click shard's first leader hangs likewise | 943 s, so the bug didn't show | 896 s |
-| 30 h | A node is killed every 85 s, beside a backlog | Not run | All 18,100 clicks taken, and caught up after 1,845 s. Both other nodes lost their leads once, which cost about 4 minutes |
-| 3 days | A backlog from 12 h before the stop waits 27 minutes for a shard | Not run | The time stayed within 12.6 h of its front. Ended 9 minutes after the shard's return, with 30,811 clicks taken, none rejected, and 33 h of lag left |
+**But [its independent check](../measurements/check-of-the-long-view.md) lost a backlog in two ways, each with one ordinary fault.** The commit's parent kept both backlogs.
 
-The first, fourth and fifth ran before the long view was made to begin only once failures are told. The script is deleted.
+| fault | what happened | mend |
+|---|---|---|
+| A click leader is paused from the first minute to the fifteenth | It counted the pause as watched, and leapt when it woke. 14,169 clicks were `too_old` | [Built](../experiments/long-view-after-a-pause.patch), with a test that fails without it. It did not run on real nodes |
+| Five nodes with three replicas are split for 13 minutes | Each side had its long view, and neither heard of the other's failed clicks. The small side leapt 17.5 h past a backlog that waited on the large one | Not built: no long view while a shard has lacked a leader for a minute and a node is out of reach. That brings back the wait for a shard that stays down |
+
+The model had neither a paused node nor a partition with leaders on both sides. A wait that an operator can end is better than a loss, so the attempt was undone. Put both faults into the model before the next one.

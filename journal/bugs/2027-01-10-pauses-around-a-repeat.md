@@ -40,7 +40,6 @@ Three tests demanded the old rate, which no fix can keep: a leader can't tell a 
 - Until the first step was past. That hid this bug: widened, 1 of 40 seeds lost clicks without the fix, and none with it. It is wide again.
 - On a `local` cluster, throughout. That hides a loss which had no test of its own. It stays narrow, and the loss has a test now.
 
-**Still open.** A `local` cluster keeps one minute, so a click that is too early loses the backlog of a sender that pauses for 50 s twice.
-So did 4 s without a leader, until a `local` node came to tell of a failed write for a whole minute. `onALocalClusterASenderThatPausesAroundAFailedWriteIsNotPassed` failed without that.
+**Still open.** A `local` cluster keeps one minute, so 4 s without a leader lose the backlog of a sender that pauses for 50 s twice.
 Two minutes [were built before](2027-01-10-pull-passes-a-waiting-backlog.md), and the Kafka sink's backlog of 40 h then missed the 180 s that K111's script allows. That was not tried again.
 `BacklogTest.onALocalClusterASenderThatPausesBeforeARepeatAndAfterItIsNotPassed` is expected to fail.

@@ -25,7 +25,7 @@ A heartbeat has one more field. On the click path, each call to a leader tests w
 
 **Tests,** in `BacklogTest`, whose model now moves and drops leads. With every view taken as whole, all 5 cases of `aBacklogThatWaitsForAShardWithNoLeaderIsNotPassed` lost clicks, both of `aNodeThatLosesItsLeadWhileASenderPausesDoesNotPassIt`,
 and 34 of 40 seeds of `leadsThatMoveOrLapseAtAnyMomentCostNoClick`. `aShardWithNoLeaderDoesNotHoldUpTheFirstStep` guards against waiting too soon.
-`RouterTest.everyNodeHearsOfTheOldestClickThatALeaderRefused` covers the refusal, and was not run without the fix. The node's own pause has no test.
+`RouterTest.clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode` covers the refusal, and was not run without the fix. The node's own pause has no test.
 
 **On real nodes.** The check showed the second case once, and not the first, in two pauses of 100 s. With the fix, before failed writes counted, three nodes held the time through the same drain, and rejected nothing in the next 70 s.
 That was one run, with no control. The first case was not run to its end.

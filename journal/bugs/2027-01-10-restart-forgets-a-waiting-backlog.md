@@ -27,7 +27,7 @@ since machines may boot with the time of their stop and be set right later.
 **Cost.** After any stop of over 5 minutes, live clicks wait for a click shard that is down from the start, or for writes that fail every 2 minutes from the start. [That ends after a day](2027-01-10-failed-writes-hold-the-time.md), or with `clock --confirm`.
 
 **Tests.** Both cases of `BacklogTest.aBacklogThatHasWaitedForAShardSinceBeforeTheStopIsNotPassed` lost 48 clicks without the fix.
-`aShardWithNoLeaderDoesNotHoldUpTheFirstStep` demanded the very step that loses them. The fix's author replaced it with `aShardThatLosesItsLeaderAfterTheStartDoesNotHoldUpTheFirstStep`, which has the same limit. [A later fix](2027-01-10-flapping-node-holds-the-time.md) brought it back.
+`aShardWithNoLeaderDoesNotHoldUpTheFirstStep` demanded the very step that loses them. The fix's author replaced it with `aShardThatLosesItsLeaderAfterTheStartDoesNotHoldUpTheFirstStep`, which has the same limit.
 
 **On real nodes.** The script took a time that isn't pulled for a failed set-up, so it was changed to start the third node after 17 minutes either way. In one run the time stood until then.
 It rose to 17.5 h past the backlog's front 145 s after that node's start, and nothing was rejected in the next 130 s. With `--control` it stopped 17.6 h past the front, and rejected nothing. The script is deleted.

@@ -61,29 +61,6 @@ class ReturningNodeTest {
         assertThat(led).containsExactlyInAnyOrder(CLICKS, LEDGER);
     }
 
-    /** If it came and went, no node might lead a lone shard for long enough to pull the time forward. */
-    @Test
-    void whileTheTimeLagsItGetsNoNodesLastLead() {
-        schedule = new Schedule(0, new Setup(Setup.shardsOfEachKind(1), 3, false, 200), UnaryOperator.identity());
-        world = schedule.world();
-        world.groups().forEach(Group::keepAllComputing);
-        world.scheduler().runFor(25_000);
-        home = world.nodes().stream()
-                .filter(node -> leadsOf(node).contains(CLICKS))
-                .findAny()
-                .orElseThrow();
-        world.nodes().forEach(node -> node.skewClock(3_600_000));
-        home.kill();
-        world.scheduler().runFor(2000);
-        home.start();
-        world.scheduler().runFor(60_000);
-        assertThat(leadsOf(home)).doesNotContain(CLICKS);
-
-        world.nodes().forEach(node -> node.skewClock(0));
-        world.scheduler().runFor(60_000);
-        assertThat(leadsOf(home)).contains(CLICKS);
-    }
-
     private Replica.Factory withGatedLedgerOnNode1(Replica.Factory real) {
         return Interposer.around(Replica.Factory.class, real, (method, arguments, call) -> {
             if (method.equals("open")

@@ -3,7 +3,6 @@ package clickledger.cluster.host;
 import clickledger.cluster.group.Leadership;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Compute;
 import clickledger.core.replica.Homes;
 import clickledger.core.replica.ShardId;
@@ -81,8 +80,6 @@ final class LeaderSpread {
         long own = leads.getOrDefault(services.self(), 0L);
         List<MemberId> ready = leadership.successors(0);
         moves.values().removeIf(made -> nowMs - made.atMs() > 4 * made.waitMs());
-        // A node needs minutes of leading to pull the time forward, so meanwhile it doesn't send its last lead home.
-        long homeGap = services.peers().clock().lagMs() > ClickRules.MAX_AHEAD_MS ? 2 : 1;
         List<MemberId> longFit = fitFor(leadership, MIN_FIT_MS + HOME_FIRST_MS);
         Optional<MemberId> wanted = fitFor(leadership, avoided ? 0 : MIN_FIT_MS).stream()
                 .filter(peer -> {
@@ -90,8 +87,7 @@ final class LeaderSpread {
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
                 .filter(peer -> !leadership.isAvoided(peer))
-                .filter(peer ->
-                        avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? homeGap : 2))
+                .filter(peer -> avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? 1 : 2))
                 .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer))
                 .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
                         .thenComparing(bestFirst(shard, leadership)));

@@ -43,6 +43,9 @@ public final class Peers {
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
+    /** Long enough for the heartbeats to reach every node. */
+    private static final long TELL_FAILED_CLICKS_MS = 15_000;
+
     private final Transport transport;
     private final NodeLoop loop;
     private final Directory directory;
@@ -67,6 +70,7 @@ public final class Peers {
     private volatile Set<ShardId> cutOffFrom = Set.of();
     private volatile AvoidedNodes.@Nullable Why wish;
     private volatile boolean closed;
+    private volatile long clicksFailUntilMs = Long.MIN_VALUE;
     private long sequence;
     private long roundAtMs;
 
@@ -104,7 +108,7 @@ public final class Peers {
             boolean started,
             List<ReplicaReport> replicas,
             @Since(3) AvoidedNodes.@Nullable Why avoid,
-            @Since(4) long oldestFailedMs)
+            @Since(4) boolean clicksFail)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -294,8 +298,7 @@ public final class Peers {
     private void beatForever() {
         loop.schedule(ROUND_MS, this::beatForever);
         // After a pause of its own, what this node knows of the leaders is stale.
-        clock.led(clickLeads(loop.elapsedMs() - roundAtMs > 2 * TIMEOUT_MS));
-        peerIds().forEach(node -> clock.heardOfFailed(oldestFailedMs(node)));
+        clock.led(loop.elapsedMs() - roundAtMs > 2 * TIMEOUT_MS ? List.of() : clickLeads());
         roundAtMs = loop.elapsedMs();
         clock.tick();
         cutOffFrom = distantLeaders.look(nodes(), leaders::containsKey, loop.elapsedMs());
@@ -305,24 +308,34 @@ public final class Peers {
         beat(rounds.next(peerIds(), fellows), own);
     }
 
-    private LeadWatch.Leads clickLeads(boolean mayBeStale) {
-        List<ShardId> shards = directory.shardMap().map(ShardMap::clickShards).orElse(List.of());
-        List<LeadWatch.Lead> leads = new ArrayList<>();
-        for (ShardId shard : shards) {
-            leader(shard).ifPresent(node -> leads.add(new LeadWatch.Lead(shard, node, leaderTerm(shard))));
-        }
-        return new LeadWatch.Leads(
-                leads, leads.size() == shards.size() && !mayBeStale, tellsOfFailedClicks() && cutOffFrom.isEmpty());
+    /** Notes that a shard has not stored the clicks that this node had for it. */
+    void clicksFailed() {
+        clicksFailUntilMs = loop.elapsedMs() + TELL_FAILED_CLICKS_MS;
     }
 
-    private boolean tellsOfFailedClicks() {
-        return directory.allows(FormatGate.FAILED_CLICKS_ARE_TOLD);
+    private boolean clicksFail() {
+        return loop.elapsedMs() < clicksFailUntilMs;
     }
 
-    /** What that node last told of its failed clicks, or 0. */
-    long oldestFailedMs(int node) {
+    private boolean saysClicksFail(int node) {
         Heartbeat heartbeat = latest.get(node);
-        return heartbeat == null || !isUp(node) ? 0 : heartbeat.oldestFailedMs();
+        return heartbeat != null && heartbeat.clicksFail() && isUp(node);
+    }
+
+    /** Empty unless every click shard has a leader in reach, and takes the clicks of every node. */
+    List<LeadWatch.Lead> clickLeads() {
+        if (clicksFail() || peerIds().stream().anyMatch(this::saysClicksFail)) {
+            return List.of();
+        }
+        List<LeadWatch.Lead> leads = new ArrayList<>();
+        for (ShardId shard : directory.shardMap().map(ShardMap::clickShards).orElse(List.of())) {
+            OptionalInt node = leader(shard);
+            if (node.isEmpty()) {
+                return List.of();
+            }
+            leads.add(new LeadWatch.Lead(node.getAsInt(), leaderTerm(shard)));
+        }
+        return leads;
     }
 
     private void beat(List<Integer> nodes, Heartbeat own) {
@@ -379,7 +392,7 @@ public final class Peers {
                 own != null,
                 reports,
                 wish,
-                tellsOfFailedClicks() ? clock.oldestFailedMs() : 0);
+                clicksFail() && directory.allows(FormatGate.FAILED_CLICKS_ARE_TOLD));
     }
 
     private void note(int node, Heartbeat heartbeat) {

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request to a shard's leader, wherever that is, and follows the leader when it changes. */
@@ -88,17 +87,10 @@ public final class Router implements Shards {
         call.attempt(0);
         return call.answer.whenComplete((_, failure) -> {
             unanswered.remove(id);
-            if (failure != null && request instanceof StoreAttempts clicks) {
-                clicksFailed(clicks.eventTimesMs());
-            } else if (failure != null && request instanceof StoreVarintRows clicks) {
-                clicksFailed(clicks.asColumns().eventTimesMs());
+            if (failure != null && (request instanceof StoreAttempts || request instanceof StoreVarintRows)) {
+                peers.clicksFailed();
             }
         });
-    }
-
-    @Override
-    public void clicksFailed(LongStream eventTimesMs) {
-        peers.clock().clicksFailed(eventTimesMs);
     }
 
     @Override

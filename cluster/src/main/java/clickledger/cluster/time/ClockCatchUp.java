@@ -23,7 +23,7 @@ final class ClockCatchUp {
     private static final int LEAST_FRONT_CLICKS = 5;
 
     /** Each sender makes a request this often. */
-    static final long TURN_MS = 60_000;
+    private static final long TURN_MS = 60_000;
 
     /** A leap may be this many times as long as the clicks have asked for it, since a burst soon passes. */
     private static final long LEAP_PER_WAIT = 60;
@@ -54,9 +54,6 @@ final class ClockCatchUp {
     /** The event times that must stay valid. */
     private final RecentLows keptValid;
 
-    /** The same over the {@link LeadWatch.View#LONG} view. */
-    private final RecentLows longKeptValid;
-
     /** The lowest of them since this node last saw every backlog. One that it can't see may have got no further. */
     private long lastSeenLowMs;
 
@@ -85,7 +82,6 @@ final class ClockCatchUp {
     ClockCatchUp(boolean local) {
         this.local = local;
         keptValid = new RecentLows(longestUnseenMs(local));
-        longKeptValid = new RecentLows(LeadWatch.LONG_VIEW_MS - longestUnseenMs(local));
         // A backlog from before this node's start may be of any age, but a local cluster's first click pulls at once.
         lastSeenLowMs = local ? Long.MAX_VALUE : 0;
     }
@@ -126,27 +122,15 @@ final class ClockCatchUp {
         }
     }
 
-    /** Notes a click that some node failed to have stored. It may be all that shows of a backlog, so it counts as a front. */
-    void noteFailed(long timeMs, long elapsedMs) {
-        if (timeMs - elapsedMs >= awaitedFromOffsetMs) {
-            keptValid.add(timeMs - LATE_MS, elapsedMs);
-        }
-    }
-
     /** Call it with each round of heartbeats. */
-    void review(long offsetMs, long elapsedMs, LeadWatch.View view) {
+    void review(long offsetMs, long elapsedMs, boolean seesEveryBacklog) {
         keepValid(offsetMs, elapsedMs);
-        longKeptValid.add(keptValid.lowest(), elapsedMs);
-        if (view != LeadWatch.View.NONE) {
+        if (seesEveryBacklog) {
             heldUnseen.clear();
             awaitsUnseen = true;
         }
-        seesEveryBacklog = view != LeadWatch.View.NONE || !awaitsUnseen;
-        lastSeenLowMs = Math.min(lastSeenLowMs, keptValid.lowest());
-        if (seesEveryBacklog) {
-            long seenMs = (view == LeadWatch.View.LONG ? longKeptValid : keptValid).lowest();
-            lastSeenLowMs = Math.max(lastSeenLowMs, seenMs);
-        }
+        this.seesEveryBacklog = seesEveryBacklog || !awaitsUnseen;
+        lastSeenLowMs = this.seesEveryBacklog ? keptValid.lowest() : Math.min(lastSeenLowMs, keptValid.lowest());
         if (!offered || local) {
             return;
         }

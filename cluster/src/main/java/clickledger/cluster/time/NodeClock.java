@@ -50,7 +50,6 @@ public final class NodeClock {
     private final PeerClocks peers = new PeerClocks();
     private final ClockCatchUp pull;
     private final LeadWatch leads;
-    private final FailedClicks failed;
     private final Map<ShardId, Long> ledTerms = new HashMap<>();
 
     // These two are read without the lock for each write.
@@ -105,7 +104,6 @@ public final class NodeClock {
         this.saved = saved;
         pull = new ClockCatchUp(around.local());
         leads = new LeadWatch(around.self(), around.local());
-        failed = new FailedClicks(around.local(), around.elapsedMs());
         long elapsedMs = elapsedMs();
         majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
         steadyWallOffsetMs = majorityWallOffsetMs;
@@ -148,31 +146,9 @@ public final class NodeClock {
         adjust(elapsedMs);
     }
 
-    /** Call it before each {@link #tick}. */
-    public synchronized void led(LeadWatch.Leads clickLeads) {
+    /** Call it before each {@link #tick}, with the lead of every click shard, or with none if any is in doubt. */
+    public synchronized void led(List<LeadWatch.Lead> clickLeads) {
         leads.note(clickLeads, elapsedMs());
-        heardOfFailed(failed.oldestMs());
-    }
-
-    /** Notes the event times of clicks that this node failed to have stored. */
-    public void clicksFailed(LongStream eventTimesMs) {
-        long nowMs = elapsedMs() + offsetMs;
-        // A backlog that waits is given up before it is this far behind, so older clicks are wrongly dated.
-        long fromMs = Math.max(1, nowMs - 2 * ClickRules.MAX_AGE_MS);
-        failed.add(eventTimesMs.filter(timeMs -> timeMs >= fromMs).min().orElse(nowMs));
-    }
-
-    /** For this node's next heartbeat. It is 0 if no click has failed lately. */
-    public long oldestFailedMs() {
-        return failed.oldestMs();
-    }
-
-    /** Notes a node's {@link #oldestFailedMs}. */
-    public synchronized void heardOfFailed(long oldestMs) {
-        if (oldestMs != 0) {
-            leads.clicksFailed(elapsedMs());
-            pull.noteFailed(oldestMs, elapsedMs());
-        }
     }
 
     /** Call it with each round of heartbeats. */
@@ -187,7 +163,7 @@ public final class NodeClock {
             pull.caughtUp();
         }
         // A local cluster's first click after a sleep pulls at once, whoever leads.
-        pull.review(offsetMs, elapsedMs, around.local() && isCaughtUp ? LeadWatch.View.CALM : leads.view(elapsedMs));
+        pull.review(offsetMs, elapsedMs, (around.local() && isCaughtUp) || leads.coversEveryShard(elapsedMs));
         if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
             followPull(elapsedMs);
         }
@@ -326,7 +302,7 @@ public final class NodeClock {
             return;
         }
         // A new leader takes the retries that have piled up for new clicks, so it must watch them for a while.
-        if (!Objects.equals(ledTerms.put(shard, term), term) && !leads.hasWatched(elapsedMs)) {
+        if (!Objects.equals(ledTerms.put(shard, term), term)) {
             pull.clear();
         }
         pull.note(attempts, elapsedMs + majorityWallOffsetMs + ClickRules.MAX_AHEAD_MS, offsetMs, elapsedMs);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.cluster.time.LeadWatch;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
@@ -118,7 +119,7 @@ class RouterTest {
     /** Their sender repeats only them, and so shows its backlog to no other leader. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void everyNodeHearsOfTheOldestClickThatALeaderRefused(boolean asVarintRows) {
+    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode(boolean asVarintRows) {
         for (TestNode node : nodes) {
             node.peers.directory().update(ShardMap.initial(1, 1));
             node.peers.directory().allowFormat(FormatVersion.newest());
@@ -126,17 +127,13 @@ class RouterTest {
         nodes.get(1).lead(1, () -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "no room")));
         Peers third = nodes.get(2).peers;
         await().atMost(Duration.ofMillis(PATIENT_MS))
-                .until(() -> third.leader(SHARD).isPresent());
-        assertThat(third.oldestFailedMs(1)).isZero();
+                .until(() -> third.clickLeads().equals(List.of(new LeadWatch.Lead(2, 1))));
 
-        long oldestMs = third.clock().status().wallMs() - 3_600_000;
-        List<Attempt> rows =
-                List.of(new Attempt("c", 1, 1, oldestMs + 1, 1, null), new Attempt("d", 1, 1, oldestMs, 1, null));
-        var columns = new StoreAttempts(AttemptRows.pack(rows), rows.size());
+        var columns = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
         Request<Stored> clicks = asVarintRows ? columns.asVarintRows() : columns;
         await().atMost(Duration.ofMillis(PATIENT_MS)).until(() -> {
             refusal(nodes.getFirst().router.callLeader(SHARD, clicks, PATIENT_MS));
-            return third.oldestFailedMs(1) == oldestMs && third.leader(SHARD).isPresent();
+            return third.clickLeads().isEmpty() && third.leader(SHARD).isPresent();
         });
     }
 

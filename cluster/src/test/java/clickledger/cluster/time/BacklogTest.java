@@ -29,17 +29,12 @@ class BacklogTest {
     private static final long ROUND_MS = 2 * SECOND;
     private static final int NOBODY = 0;
 
-    /** The node that takes the requests. */
-    private static final int GATEWAY = 3;
-
     private Clocks clocks;
     private SplittableRandom random = new SplittableRandom(0);
     private long stoppedMs;
 
     /** Who leads each of the two shards, or {@link #NOBODY}. */
     private final int[] leaders = {1, 2};
-
-    private long term;
 
     /** A leader that answers no clicks, though the others know of no failure. */
     private int silent = NOBODY;
@@ -196,55 +191,14 @@ class BacklogTest {
         finish(sender);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIsOneWhoseShardHasNoLeaderForHours(boolean failuresAreTold) {
-        Sender sender = holdTheTime(false, 50 * SECOND, 0);
-        clocks.failuresAreTold = failuresAreTold;
-
-        lead(1, NOBODY);
-        runBeside(sender, 5 * HOUR);
-
-        // The time's own run of those hours is no leap.
-        assertThat(clocks.box(1).nowMs().orElseThrow() - 5 * HOUR)
-                .isLessThanOrEqualTo(sender.frontMs + ClockCatchUp.MAX_STEP_MS);
-    }
-
-    /** As when the node that takes its requests is out of the others' hearing, until just after a try. */
-    @Test
-    void norIsOneWhoseFailuresAreToldOnlyFromNowOn() {
-        Sender sender = holdTheTime(false, 50 * SECOND, 0);
-        clocks.failuresAreTold = false;
-        lead(1, NOBODY);
-        runBeside(sender, 15 * MINUTE);
-        runBeside(sender, sender.nextTryMs - clocks.trueMs + 20 * SECOND);
-
-        clocks.failuresAreTold = true;
-        runBeside(sender, MINUTE);
-        lead(1, 2);
-
-        finish(sender);
-    }
-
-    /** Its leader refuses them, as with full disks, while the other shard's lead is calm. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norIsOneThatAShardRefuses(boolean local) {
-        refuseForAWhile(holdTheTime(local, 2 * SECOND, 0));
-    }
-
     /** The shard keeps its leader, and no heartbeat of format version 3 tells the other leader of its refusals. */
     @Test
     @KnownIssue(failsWith = "lost clicks")
     void norIsOneThatAShardRefusesBeforeTheUpgradeIsFinished() {
         Sender sender = holdTheTime(false, 2 * SECOND, 0);
-        clocks.failuresAreTold = false;
-        refuseForAWhile(sender);
-    }
 
-    private void refuseForAWhile(Sender sender) {
         leaders[1] = NOBODY;
-        runBeside(sender, 20 * MINUTE);
+        runBeside(sender, 10 * MINUTE);
         leaders[1] = 2;
 
         finish(sender);
@@ -295,67 +249,35 @@ class BacklogTest {
         finish(sender);
     }
 
-    /** Each fault takes a leader and the requests under way, and may come just as the sender does. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void amidFaultsThatNeverEndABacklogIsTakenWholeAndTheTimeCatchesUp(long seed) {
-        random = new SplittableRandom(seed);
-        stop(false, random.nextLong(HOUR, 3 * DAY));
-        Sender sender = new Sender(100, 1 << random.nextInt(9), random.nextLong(50 * SECOND), random.nextBoolean());
-        sender.pauseMs = random.nextLong(50 * SECOND);
-        long endMs = clocks.trueMs + 12 * HOUR;
-        while (!sender.isDone()) {
-            assertThat(clocks.trueMs).as("the backlog's time").isLessThan(endMs);
-            loseALeader(sender);
-        }
-        for (endMs = clocks.trueMs + 20 * MINUTE; clocks.trueMs < endMs; ) {
-            loseALeader(sender);
-        }
-        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE && ms <= 0);
-    }
-
-    private void loseALeader(Sender sender) {
-        runBeside(sender, random.nextBoolean() ? sender.nextTryMs - clocks.trueMs - ROUND_MS : 0);
-        silent = leaders[1];
-        runBeside(sender, 4 * SECOND);
-        silent = NOBODY;
-        lead(1, random.nextInt(4));
-        runBeside(sender, random.nextLong(30 * SECOND));
-        lead(1, 2);
-        runBeside(sender, random.nextLong(80 * SECOND));
-    }
-
-    /** The successor may be the node that pulls. */
-    @ParameterizedTest
-    @CsvSource({"1, 3, 16", "10, 3, 16", "10, 1, 16", "72, 1, 56"})
-    void aLeadThatKeepsMovingCostsTenMinutesAStepAfterTheFirst(long hours, int successor, long limitMinutes) {
-        stop(false, hours * HOUR);
-        runWhileALeadMoves(successor, limitMinutes * MINUTE);
+    @Test
+    @KnownIssue(failsWith = "the time is held back")
+    void aLeadThatKeepsMovingDoesNotHoldUpTheFirstStep() {
+        stop(false, HOUR);
+        runWhileALeadMoves(20 * MINUTE);
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 
     @Test
-    void beforeTheUpgradeIsFinishedItHoldsLiveClicksForADayAtMost() {
+    void aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost() {
         stop(false, HOUR);
-        clocks.failuresAreTold = false;
-        runWhileALeadMoves(3, DAY + 30 * MINUTE);
+        runWhileALeadMoves(DAY + 30 * MINUTE);
         assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
     }
 
     /** Node 2 hangs now and then, and is handed its lead back. No write fails. */
-    private void runWhileALeadMoves(int successor, long forMs) {
-        clocks.run(forMs, () -> {
-            int leader = clocks.trueMs % (90 * SECOND) < MINUTE ? 2 : successor;
-            if (leaders[1] != leader) {
-                lead(1, leader);
-            }
-            sendLive(SECOND);
-        });
+    private void runWhileALeadMoves(long forMs) {
+        for (long endMs = clocks.trueMs + forMs; clocks.trueMs < endMs; ) {
+            clocks.run(MINUTE, () -> sendLive(SECOND));
+            lead(1, 3);
+            clocks.run(30 * SECOND, () -> sendLive(SECOND));
+            lead(1, 2);
+        }
     }
 
     /** A shard lacks a leader for one request, whose repeat is all that comes in the next minute and a half. */
     @Test
-    void onALocalClusterASenderThatPausesAroundAFailedWriteIsNotPassed() {
+    @KnownIssue(failsWith = "lost clicks")
+    void onALocalClusterASenderThatPausesBeforeARepeatAndAfterItIsNotPassed() {
         Sender sender = holdTheTime(true, 50 * SECOND, 50 * SECOND);
         runBeside(sender, sender.nextTryMs - clocks.trueMs - ROUND_MS);
 
@@ -381,24 +303,6 @@ class BacklogTest {
         clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
         assertThat(offer(frontMs)).containsExactly(Answer.ACCEPTED);
         clocks.run(40 * SECOND, () -> sendLive(6 * HOUR));
-
-        assertThat(offer(frontMs + 1, frontMs + 2)).as("lost clicks").containsOnly(Answer.ACCEPTED);
-    }
-
-    /** The same, just before the second step. The third comes a minute later. */
-    @Test
-    @KnownIssue(failsWith = "lost clicks")
-    void onALocalClusterASenderThatPausesBeforeARepeatAndAfterItIsNotPassed() {
-        stop(true, 3 * DAY);
-        clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
-        long nowMs = clocks.box(1).nowMs().orElseThrow();
-        long frontMs = nowMs + HOUR;
-        long[] request =
-                LongStream.range(0, 100).map(i -> i == 0 ? frontMs : nowMs + i).toArray();
-        assertThat(offer(request)).containsOnlyOnce(Answer.RETRY);
-        clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
-        assertThat(offer(frontMs)).containsExactly(Answer.ACCEPTED);
-        clocks.run(50 * SECOND, () -> sendLive(6 * HOUR));
 
         assertThat(offer(frontMs + 1, frontMs + 2)).as("lost clicks").containsOnly(Answer.ACCEPTED);
     }
@@ -437,22 +341,20 @@ class BacklogTest {
         assertThat(offer(clocks.trueMs)).containsExactly(Answer.ACCEPTED);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void aShardWithNoLeaderDoesNotHoldUpTheFirstStep(int fromMinute) {
+    @Test
+    void aShardThatLosesItsLeaderAfterTheStartDoesNotHoldUpTheFirstStep() {
         stop(false, 10 * HOUR);
-        clocks.run(fromMinute * MINUTE, () -> sendLive(6 * HOUR));
+        clocks.run(3 * MINUTE, () -> sendLive(6 * HOUR));
         lead(1, NOBODY);
-        clocks.run((16 - fromMinute) * MINUTE, () -> sendLive(6 * HOUR));
+        clocks.run(13 * MINUTE, () -> sendLive(6 * HOUR));
         assertThat(clocks.errorsMs()).allMatch(ms -> ms >= -MINUTE);
     }
 
     /** A failed write looks like a moment with no leader. The last case is a shard that stays down. */
     @ParameterizedTest
     @CsvSource({"false, 2", "true, 2", "false, 60"})
-    void beforeTheUpgradeIsFinishedWritesThatKeepFailingHoldLiveClicksForADay(boolean local, long secondsInEachMinute) {
+    void writesThatKeepFailingHoldLiveClicksForADay(boolean local, long secondsInEachMinute) {
         stop(local, 3 * DAY);
-        clocks.failuresAreTold = false;
         Runnable fail = () -> {
             clocks.lacksALeader = clocks.trueMs % MINUTE < secondsInEachMinute * SECOND;
             sendLive(SECOND);
@@ -464,29 +366,15 @@ class BacklogTest {
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 2", "true, 2", "false, 60"})
-    void withNoBacklogTheyHoldLiveClicksForUnderAnHour(boolean local, long secondsInEachMinute) {
-        stop(local, 3 * DAY);
+    @Test
+    @KnownIssue(failsWith = "the time is held back")
+    void withNoBacklogTheyHoldLiveClicksForUnderAnHour() {
+        stop(false, 3 * DAY);
         clocks.run(HOUR, () -> {
-            clocks.lacksALeader = clocks.trueMs % MINUTE < secondsInEachMinute * SECOND;
-            leaders[1] = clocks.lacksALeader ? NOBODY : 2;
-            sendLive(6 * HOUR);
-            // A wrongly dated click.
-            offer(1);
+            clocks.lacksALeader = clocks.trueMs % MINUTE < 2 * SECOND;
+            sendLive(SECOND);
         });
 
-        assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
-    }
-
-    @Test
-    void aBacklogWhoseShardStaysDownHoldsLiveClicksForADay() {
-        Sender sender = holdTheTime(false, 2 * SECOND, 0);
-        lead(1, NOBODY);
-        runBeside(sender, 23 * HOUR);
-        assertThat(clocks.errorsMs()).allMatch(ms -> ms < -DAY);
-
-        runBeside(sender, 2 * HOUR);
         assertThat(clocks.errorsMs()).as("the time is held back").allMatch(ms -> ms >= -MINUTE);
     }
 
@@ -527,10 +415,10 @@ class BacklogTest {
 
     private void lead(int shard, int node) {
         leaders[shard] = node;
-        clocks.boxes.forEach(box -> box.leads.remove(shard));
+        clocks.boxes.forEach(box -> box.leads = IntStream.of(leaders).anyMatch(id -> id == box.id));
         clocks.lacksALeader = IntStream.of(leaders).anyMatch(id -> id == NOBODY);
         if (node != NOBODY) {
-            clocks.box(node).leads.put(shard, ++term);
+            clocks.box(node).term++;
         }
     }
 
@@ -549,9 +437,7 @@ class BacklogTest {
 
     private void stop(boolean local, long forMs) {
         clocks = Clocks.running(3, local);
-        clocks.boxes.forEach(box -> box.leads.clear());
-        lead(0, 1);
-        lead(1, 2);
+        clocks.box(3).leads = false;
         stoppedMs = clocks.trueMs;
         clocks.outage(forMs);
         clocks.run(2 * SECOND);
@@ -581,7 +467,7 @@ class BacklogTest {
     private List<Answer> offer(long... timesMs) {
         var answers = IntStream.range(0, 2)
                 .mapToObj(shard -> offerTo(
-                                shard,
+                                leaders[shard],
                                 LongStream.of(timesMs)
                                         .filter(ms -> ms % 2 == shard)
                                         .toArray())
@@ -592,13 +478,9 @@ class BacklogTest {
                 .toList();
     }
 
-    private List<Answer> offerTo(int shard, long[] timesMs) {
-        int node = leaders[shard];
-        if (node == NOBODY && timesMs.length > 0) {
-            clocks.box(GATEWAY).clock.clicksFailed(LongStream.of(timesMs));
-        }
+    private List<Answer> offerTo(int node, long[] timesMs) {
         return node == NOBODY || node == silent
                 ? Collections.nCopies(timesMs.length, Answer.RETRY)
-                : clocks.box(node).offerAsLeaderOf(shard, timesMs);
+                : clocks.box(node).offer(timesMs);
     }
 }

@@ -4,14 +4,11 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ShardId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Some machines with a {@link NodeClock} each, whose time moves only when the test says so. */
@@ -29,8 +26,6 @@ final class Clocks {
     long delayMs;
     /** Whether some click shard has no leader. */
     boolean lacksALeader;
-    /** False before {@code upgrade finish}. */
-    boolean failuresAreTold = true;
 
     private final boolean local;
     private final List<Integer> ids;
@@ -46,16 +41,13 @@ final class Clocks {
         long wallErrorMs;
         long monotonicErrorMs;
         long term;
-        /** The shards that it leads, and what each adds to {@link #term}. */
-        final SortedMap<Integer, Long> leads = new TreeMap<>();
-
+        boolean leads = true;
         boolean cutOff;
         NodeClock clock;
         NodeClock.Saved saved;
 
         Box(int id) {
             this.id = id;
-            leads.put(id, 0L);
         }
 
         void start() {
@@ -87,17 +79,13 @@ final class Clocks {
 
         /** Answers as a click shard's leader would. */
         List<Answer> offer(long... eventTimesMs) {
-            return offerAsLeaderOf(leads.firstKey(), eventTimesMs);
-        }
-
-        List<Answer> offerAsLeaderOf(int shard, long[] eventTimesMs) {
             // Equal times are different clicks within a request, and the same click in the next.
             Map<Long, Integer> seen = new HashMap<>();
             List<Attempt> attempts = Arrays.stream(eventTimesMs)
                     .mapToObj(timeMs ->
                             new Attempt("click-" + seen.merge(timeMs, 1, Integer::sum), 1, 1, timeMs, 1, null))
                     .toList();
-            clock.offered(ShardId.click(shard), term + leads.get(shard), new AttemptRows(AttemptRows.pack(attempts)));
+            clock.offered(ShardId.click(id), term, new AttemptRows(AttemptRows.pack(attempts)));
             OptionalLong nowMs = nowMs();
             return Arrays.stream(eventTimesMs)
                     .mapToObj(timeMs -> nowMs.isEmpty() ? Answer.RETRY : answer(timeMs - nowMs.getAsLong()))
@@ -162,17 +150,14 @@ final class Clocks {
     }
 
     private void beat(Box box) {
-        List<LeadWatch.Lead> leads = new ArrayList<>();
-        for (Box each : boxes) {
-            each.leads.forEach(
-                    (shard, term) -> leads.add(new LeadWatch.Lead(ShardId.click(shard), each.id, each.term + term)));
-        }
-        box.clock.led(new LeadWatch.Leads(leads, !lacksALeader, failuresAreTold));
+        box.clock.led(boxes.stream()
+                .filter(each -> each.leads && !lacksALeader)
+                .map(each -> new LeadWatch.Lead(each.id, each.term))
+                .toList());
         box.clock.tick();
         for (Box peer : boxes) {
             if (peer != box && peer.clock != null && !peer.cutOff && !box.cutOff) {
                 box.clock.heard(peer.id, peer.clock.reading(), box.elapsedMs() - delayMs);
-                box.clock.heardOfFailed(failuresAreTold ? peer.clock.oldestFailedMs() : 0);
             }
         }
     }

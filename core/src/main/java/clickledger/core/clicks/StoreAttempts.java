@@ -6,7 +6,6 @@ import clickledger.core.io.Packed;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Request;
-import java.util.stream.LongStream;
 
 /**
  * Stores attempts in their click shard's log. The answer comes once a majority has them on disk.
@@ -28,14 +27,6 @@ public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implemen
                 in.readBytes(),
                 in.readInt(),
                 new EntryDigest(in.fields().readSigned(), in.fields().readSigned()));
-    }
-
-    public LongStream eventTimesMs() {
-        LongStream.Builder timesMs = LongStream.builder();
-        for (AttemptRows row = new AttemptRows(rows); row.next(); ) {
-            timesMs.add(row.eventTimeMs());
-        }
-        return timesMs.build();
     }
 
     public StoreVarintRows asVarintRows() {

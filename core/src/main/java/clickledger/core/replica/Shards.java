@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reaches any shard or node of the cluster. Futures fail with a {@link Refusal}, at the latest after the timeout. */
@@ -73,9 +72,6 @@ public interface Shards {
                 .flatMap(last -> avoided.getOrDefault(last, List.of()).stream())
                 .toList();
     }
-
-    /** Notes clicks that a failing shard was not even sent, so that the cluster time doesn't pass their sender. */
-    default void clicksFailed(LongStream eventTimesMs) {}
 
     /** Whether this node has known a leader of the shard since it started. */
     default boolean hasKnownLeader(ShardId shard) {

@@ -15,8 +15,6 @@ import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A request's attempts for one shard. */
@@ -68,14 +66,6 @@ final class ClickPart extends Part {
         }
         message = new StoreAttempts(AttemptRows.pack(attempts), attempts.size());
         return attempts;
-    }
-
-    /** Only before the part is sent, since its message may then hold other parts too. */
-    LongStream eventTimesMs() {
-        ParsedClicks parsed = clicks;
-        return parsed == null
-                ? message().eventTimesMs()
-                : IntStream.range(0, items()).mapToLong(item -> parsed.eventTimeMs(indexOf(item)));
     }
 
     StoreAttempts message() {

@@ -62,10 +62,6 @@ final class ParsedClicks {
         return texts.size() - start;
     }
 
-    long eventTimeMs(int index) {
-        return fields[index * CLICK_LONGS + EVENT_TIME];
-    }
-
     /** Packs the part's clicks, and returns their digest. */
     EntryDigest packInto(AttemptPacker packer, Part part) {
         touch(part);

@@ -85,9 +85,6 @@ final class ShardQueue<P extends Part> {
     boolean admit(P part) {
         if (isFull()) {
             if (isStalled()) {
-                if (part instanceof ClickPart clicks) {
-                    shards.clicksFailed(clicks.eventTimesMs());
-                }
                 part.refused(notAnswering);
             } else {
                 noteRefusal();

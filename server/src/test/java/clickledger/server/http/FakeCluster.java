@@ -46,10 +46,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 
 /** The real HTTP API on a free port, in front of shards whose answers a test chooses. */
 public final class FakeCluster implements Shards, Transport, AutoCloseable {
@@ -74,7 +72,6 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
     public final Map<Class<?>, Long> lastTimeoutsMs = new ConcurrentHashMap<>();
     public volatile boolean hasKnownLeaders = true;
-    public final List<Long> failedTimesMs = new CopyOnWriteArrayList<>();
     public volatile boolean upgraded = true;
     public volatile int formatVersion = Integer.MAX_VALUE;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
@@ -242,11 +239,6 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     @Override
     public List<Integer> servingNodes(ShardId shard) {
         return List.of(self());
-    }
-
-    @Override
-    public void clicksFailed(LongStream eventTimesMs) {
-        eventTimesMs.forEach(failedTimesMs::add);
     }
 
     @Override

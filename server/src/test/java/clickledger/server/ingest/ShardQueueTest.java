@@ -50,18 +50,6 @@ class ShardQueueTest {
         assertThat(queue.isStalled()).as("the shard still counts as failing").isTrue();
     }
 
-    /** They may be all that shows of a backlog. */
-    @Test
-    void theClockHearsOfClicksThatASilentShardHasNoRoomFor() {
-        cluster.on(StoreAttempts.class, (_, _) -> new CompletableFuture<>());
-        sendOne();
-        await().atMost(Duration.ofMinutes(1)).until(queue::isStalled);
-
-        assertThat(queue.admit(oneClick())).isFalse();
-
-        assertThat(cluster.failedTimesMs).containsExactly(FakeCluster.NOW_MS);
-    }
-
     @Test
     void aNodeThatHasJustStartedKeepsMoreTimeForItsAnswer() {
         cluster.hasKnownLeaders = false;
@@ -94,17 +82,12 @@ class ShardQueueTest {
     }
 
     private void sendOne() {
-        ClickPart part = oneClick();
-        assertThat(queue.admit(part)).isTrue();
-        queue.send(List.of(part));
-    }
-
-    private static ClickPart oneClick() {
         ParsedBatch<ClickPart> batch =
                 new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(1, 1), 0);
         BatchParser.parse(Bytes.of(click("c").getBytes(UTF_8)), BodyFormat.JSON, batch);
         ClickPart part = batch.parts().getFirst().part();
         part.reportTo(new Results(List.of(), List.of()));
-        return part;
+        assertThat(queue.admit(part)).isTrue();
+        queue.send(List.of(part));
     }
 }
