@@ -242,6 +242,21 @@ class BucketAnswersTest {
     }
 
     @Test
+    void theHistoryOfAPrunedSnapshotIsNotTakenForTheNewests() throws IOException {
+        backUp(3);
+        backUp(3);
+        byte[] second = bucket.get("history").orElseThrow();
+        backUp(3);
+        bucket.put("history", second);
+        bucket.delete("000002.snapshot");
+        rot("000003.snapshot");
+
+        assertThatException().isThrownBy(() -> backUp(3)).withMessageContaining("503 for 000003.snapshot");
+
+        assertThat(folder.snapshots()).containsExactly("000001", "000003");
+    }
+
+    @Test
     @KnownIssue(failsWith = "503 for kept")
     void aBackupIsTakenThoughTheBucketFailsOnOneOfItsNotes() throws IOException {
         backUp(3);

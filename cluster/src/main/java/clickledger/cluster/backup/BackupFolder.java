@@ -176,8 +176,9 @@ public record BackupFolder(BlobStore store) implements AutoCloseable {
         if (names.equals(List.of(nameOf(1)))) {
             return Optional.empty();
         }
-        Optional<Snapshot> before =
-                names.size() < 2 ? Optional.empty() : readUnlessDamaged(names.get(names.size() - 2));
+        // The history of a pruned snapshot between the two would be past an earlier one too.
+        String previous = names.isEmpty() ? "" : nameOf(Long.parseLong(names.getLast()) - 1);
+        Optional<Snapshot> before = names.contains(previous) ? readUnlessDamaged(previous) : Optional.empty();
         if (before.isEmpty() || !history.isPast(History.of(before.get()))) {
             throw failure;
         }
