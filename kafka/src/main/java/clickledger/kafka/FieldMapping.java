@@ -178,8 +178,7 @@ final class FieldMapping {
             String text = value.stringValue("");
             if (!text.isEmpty()
                     && text.length() <= MAX_CURRENCY_CHARACTERS
-                    && NAME_OF_CURRENCY.matcher(name).find()
-                    && !places.containsKey(name)) {
+                    && NAME_OF_CURRENCY.matcher(name).find()) {
                 click.set(freeName(name, click), value);
             }
         });

@@ -178,6 +178,8 @@ class FieldMappingTest {
                 .isEqualTo("{'cost_micros':5,'ccy':'USD','ccy_':'jpy'}");
         assertThat(item(CLICKS, "{'ccy':'JPY','price':{'micros':5,'ccy':'yen'}}", "cost_micros=/price/micros"))
                 .isEqualTo("{'cost_micros':5,'ccy':'JPY','ccy_':'yen'}");
+        assertThat(item(CLICKS, "{'currency':'','price':{'micros':5,'currency':'JPY'}}", "cost_micros=/price/micros"))
+                .isEqualTo("{'cost_micros':5,'currency':'','currency_':'JPY'}");
         assertThat(item(CLICKS, "{'currency':'','ccy':'JPY'}")).isEqualTo("{'currency':'','ccy':'JPY'}");
         assertThat(item(CLICKS, "{'ccy':'Euro','league':'Euro'}")).isEqualTo("{'ccy':'Euro'}");
         assertThat(item(CLICKS, "{'currency':'USD','ccy':'JPY'}")).isEqualTo("{'currency':'USD'}");
