@@ -99,13 +99,17 @@ class RecountServiceTest {
 
     @AfterEach
     void stop() {
+        endService();
+        store.close();
+    }
+
+    /** As the end of a node's process does. Closing only interrupts the threads, and until they end they write and delete working files. */
+    private void endService() {
         service.close();
-        // Closing only interrupts them, and until they end they may write to the folder that is about to be deleted.
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> Thread.getAllStackTraces().keySet().stream()
                         .filter(thread -> thread.getName().startsWith("recount"))
                         .allMatch(earlierThreads::contains));
-        store.close();
     }
 
     @Test
@@ -461,7 +465,7 @@ class RecountServiceTest {
     }
 
     private void beImpatient() {
-        service.close();
+        endService();
         service = new RecountService(
                 spec(START_MS - DAY_MS, 0),
                 new Archives(),
@@ -549,7 +553,7 @@ class RecountServiceTest {
     }
 
     private void moveToTheChildsNode() {
-        service.close();
+        endService();
         service = new RecountService(
                 spec(START_MS - 2000 * DAY_MS, 0),
                 new Archives(),
