@@ -53,17 +53,12 @@ class PatienceTest {
             client.get("/v1/nodes");
             InetSocketAddress address = (InetSocketAddress) down.getLocalSocketAddress();
             refusesAll.set(true);
-            release(down);
 
             try (StubNode able = new StubNode(address, _ -> new Answer(200, "{}"))) {
                 able.health = () -> LATE;
                 assertThat(client.get("/v1/nodes")).isEmpty();
             }
         }
-    }
-
-    private static void release(Socket port) throws IOException {
-        port.close();
     }
 
     /** Neither node is ready, so nothing but its silence tells against the one that is asked first. */
@@ -133,9 +128,10 @@ class PatienceTest {
         return ClickLedgerClient.to(urls).readTimeout(Duration.ofDays(1)).outageTimeout(Duration.ofMillis(100));
     }
 
-    /** It holds a port on which nobody listens. */
+    /** It holds a port on which nobody listens. A stub that names the port can still do so, but the system gives it to no other. */
     private static Socket refusing() throws IOException {
         Socket socket = new Socket();
+        socket.setReuseAddress(true);
         socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         return socket;
     }
