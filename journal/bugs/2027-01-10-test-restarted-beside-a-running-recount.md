@@ -11,3 +11,6 @@ The test was wrong. A node's process has one service and ends after closing it, 
 
 **Test.** The race was forced in a patched build: indexing ahead paused for 3 s, and between listing and deleting the interrupted thread paused for 0.5 s and the new service for 2 s.
 The old test then failed as in CI, and the new one passed, in one run each.
+
+**Elsewhere.** The system tests that run nodes inside their own JVM restarted them in the same way, though none had been seen to fail. `EmbeddedNode` now waits up to 30 s for each of a stopped node's recount threads.
+With a patched recount that made and deleted working folders for 8 s after the stop, `GrownClusterTest` failed before and passed after, in one run each.
