@@ -3,6 +3,7 @@ package clickledger.cluster.host;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.group.Fellows;
 import clickledger.cluster.group.RaftMember;
+import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Peers;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Carries the questions of this node's members in doubt to the other nodes, where {@link Doubts} answers them. */
-record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fellows {
+record Inquiries(NodeLoop loop, Transport transport, Peers peers, DiskIdentity identity) implements Fellows {
     private static final long TIMEOUT_MS = 2000;
 
     @Override
@@ -30,7 +31,9 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fel
                 .filter(node -> node != transport.self())
                 .toList();
         // A node that is away, or has no such replica, is asked again.
-        others.forEach(node -> Futures.mayBeRefused(ask(node, asker, fence).thenAccept(answers)));
+        others.forEach(node -> Futures.mayBeRefused(ask(node, asker, fence)
+                .thenCompose(testimony -> requireSameFounding(node, asker, testimony))
+                .thenAccept(answers)));
         return others.size();
     }
 
@@ -43,6 +46,20 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers) implements Fel
     @Override
     public long wallTimeMs() {
         return Math.max(peers.clock().status().wallMs(), peers.clock().reading().wallMs());
+    }
+
+    /** The end of another founding's log would be a floor that the asker never reaches, or one that proves nothing. */
+    private CompletableFuture<Testimony> requireSameFounding(int node, RaftMember asker, Testimony testimony) {
+        if (!Lineage.isStrangeTo(asker, testimony.end())) {
+            return CompletableFuture.completedFuture(testimony);
+        }
+        return identity.knowsOtherFounders(node, TIMEOUT_MS + peers.distanceMs())
+                .thenApply(other -> {
+                    if (other) {
+                        throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is of another founding");
+                    }
+                    return testimony;
+                });
     }
 
     private CompletableFuture<Testimony> ask(int node, RaftMember asker, long fence) {

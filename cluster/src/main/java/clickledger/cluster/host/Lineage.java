@@ -80,12 +80,15 @@ final class Lineage {
     /** The lists alone prove nothing: format version 1 let a node keep one that an earlier cluster had left in its folder. */
     private boolean isOfOtherFounding(Membership.History other) {
         Membership.History own = own();
-        List<MemberId> voters = other.end().voters().all();
-        return own != null
-                && !own.founding().equals(other.founding())
-                && !voters.isEmpty()
+        return own != null && !own.founding().equals(other.founding()) && isStrangeTo(member, other.end());
+    }
+
+    /** Whether a log that ends there shows no tie to this member's. One of its own founding may have moved on that far too. */
+    static boolean isStrangeTo(RaftMember member, Base end) {
+        List<MemberId> voters = end.voters().all();
+        return !voters.isEmpty()
                 && voters.stream().noneMatch(member.log().voters()::contains)
-                && !member.log().has(other.end().index(), other.end().term());
+                && !member.log().has(end.index(), end.term());
     }
 
     private void giveWayIfShorterThan(Membership.History other) {

@@ -122,7 +122,7 @@ public final class RaftHost implements ReplicaHost {
                 new RaftNetwork(
                         machine.loop(),
                         transport,
-                        new Inquiries(machine.loop(), transport, peers),
+                        new Inquiries(machine.loop(), transport, peers, identity),
                         Runtime.getRuntime().maxMemory() / 8,
                         config.spec().initialMap().allShards().size()),
                 identity,

@@ -159,6 +159,11 @@ public final class DiskIdentity {
         return founding.known();
     }
 
+    /** Whether that node and this one have each agreed on a list of first disks, and the two differ. */
+    public CompletableFuture<Boolean> knowsOtherFounders(int node, long timeoutMs) {
+        return founding.differsAt(node, timeoutMs);
+    }
+
     /** The damage for which {@link #openLog} has set a log aside since the last call. */
     public Optional<String> takeDamage(ShardId shard) {
         return Optional.ofNullable(damagedLogs.remove(shard));

@@ -102,6 +102,11 @@ final class Founding {
         return known;
     }
 
+    CompletableFuture<Boolean> differsAt(int node, long timeoutMs) {
+        return loop.adopt(transport.call(node, new Introduce(List.of()), timeoutMs))
+                .thenApply(answer -> known.agreed() && answer.agreed() && contradicts(answer));
+    }
+
     void serve() {
         transport.serve(FoundingState.Read.class, (_, _) -> CompletableFuture.supplyAsync(this::state, loop));
         transport.serve(

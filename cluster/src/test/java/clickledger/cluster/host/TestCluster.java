@@ -51,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -62,7 +63,9 @@ final class TestCluster implements AutoCloseable {
 
     final List<Node> nodes = new ArrayList<>();
     final Set<Long> confirmed = ConcurrentHashMap.newKeySet();
+    volatile BiConsumer<Request<?>, Object> onAnswer = (_, _) -> {};
     private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Set<List<Integer>> cutRoutes = ConcurrentHashMap.newKeySet();
     private final List<Member> members = new ArrayList<>();
     private final AtomicLong numbers = new AtomicLong();
     private final HeldPorts heldPorts = new HeldPorts();
@@ -100,6 +103,13 @@ final class TestCluster implements AutoCloseable {
             throw e;
         }
         return cluster;
+    }
+
+    /** All nodes must be stopped, and have empty folders. */
+    void foundAgain() {
+        founded = false;
+        nodes.forEach(Node::start);
+        awaitSettled();
     }
 
     /** Stands in for the operator. */
@@ -190,8 +200,14 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Loses what the node's router sends to the others, such as its replicas' applications to their leaders. */
+    void cutRoutesOf(Node node) {
+        others(node).forEach(other -> cutRoutes.add(List.of(node.id, other.id)));
+    }
+
     void heal() {
         cutLinks.clear();
+        cutRoutes.clear();
     }
 
     @Override
@@ -297,11 +313,11 @@ final class TestCluster implements AutoCloseable {
                                         _ -> {}),
                                 null),
                         machine);
-                router = new Router(transport, peers, machine.loop());
+                router = new Router(new LossyTransport(transport, cutRoutes), peers, machine.loop());
                 host = RaftHost.start(
                         config,
                         machine,
-                        new LossyTransport(transport),
+                        new LossyTransport(transport, cutLinks),
                         peers,
                         router,
                         null,
@@ -403,9 +419,11 @@ final class TestCluster implements AutoCloseable {
 
     private final class LossyTransport implements Transport {
         private final Transport real;
+        private final Set<List<Integer>> cuts;
 
-        LossyTransport(Transport real) {
+        LossyTransport(Transport real, Set<List<Integer>> cuts) {
             this.real = real;
+            this.cuts = cuts;
         }
 
         @Override
@@ -415,18 +433,21 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
-            if (cutLinks.contains(List.of(self(), node))) {
+            if (cuts.contains(List.of(self(), node))) {
                 return lost(timeoutMs);
             }
-            return real.call(node, request, timeoutMs)
-                    .thenCompose(answer -> cutLinks.contains(List.of(node, self()))
-                            ? lost(timeoutMs)
-                            : CompletableFuture.completedFuture(answer));
+            return real.call(node, request, timeoutMs).thenCompose(answer -> {
+                if (cuts.contains(List.of(node, self()))) {
+                    return lost(timeoutMs);
+                }
+                onAnswer.accept(request, answer);
+                return CompletableFuture.completedFuture(answer);
+            });
         }
 
         @Override
         public void send(int node, Request<?> request) {
-            if (!cutLinks.contains(List.of(self(), node))) {
+            if (!cuts.contains(List.of(self(), node))) {
                 real.send(node, request);
             }
         }
