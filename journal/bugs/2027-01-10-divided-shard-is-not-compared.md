@@ -1,4 +1,4 @@
-# A resent history was never compared again if its shard had been divided (open)
+# A resent history was never compared again if its shard had been divided
 
 **Found by** the [independent check of the later comparison](../measurements/check-of-the-later-comparison.md), made by a model. It takes lost history and a growth, in either order.
 
@@ -8,6 +8,8 @@ A repeat of `set-aside resend` did list them.
 
 **The cause.** `ShardQuarantine.recheckIfDue` asks for the shard's stamp with a bare `Search.ReadEnd`. `KeyCheck` refuses that as `MOVED` on each shard that has given or taken ids, for good. The refusal is taken for a passing one.
 
-**A trial.** A copy that asks with an empty `ResendStories`, which only compares, listed 40 of 40 ids.
+**The fix.** It asks with an empty `ResendStories`, which only compares. On real nodes all 40 ids are then listed, as in the control.
+
+**The test** is `DoubtfulRowsTest.soIsOneWhoseShardHasBeenDivided`, whose id moves to the new shard. Without the fix its folder stays.
 
 **The script** is [divided_shard_is_not_compared.py](../experiments/check-of-the-resend/divided_shard_is_not_compared.py).

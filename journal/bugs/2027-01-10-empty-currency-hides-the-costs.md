@@ -1,4 +1,4 @@
-# An empty `currency` makes the Kafka sink drop the one beside the cost (open)
+# An empty `currency` makes the Kafka sink drop the one beside the cost
 
 **Found by** [the independent check of the fix for rotten objects](../measurements/check-of-the-rotten-object-fix.md), made by a model. By the code, it is older than 5245c43f.
 
@@ -14,6 +14,6 @@ It was a dead letter if the first was null or absent, or if the second was named
 
 **Cause.** `FieldMapping.rename` takes the empty text for a currency, and `addCurrencies` skips that name.
 
-**A mend.** Don't skip it, so that it is sent as `currency_`. In a scratch build the click was then a dead letter, and sound ones were still taken.
+**Fix.** It is no longer skipped, and so is sent as `currency_`. In a scratch build the click was then a dead letter, and sound ones were still taken.
 
-**Test.** None yet.
+**Test.** `FieldMappingTest.aCurrencyUnderAnotherNameIsSentForTheClusterToJudge` fails without it. The finder wrote the fix, and nobody else has tried to break it.

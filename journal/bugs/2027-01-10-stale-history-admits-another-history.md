@@ -1,4 +1,4 @@
-# A stale `history` lets a cluster that was put back prune the newest snapshot (open)
+# A stale `history` lets a cluster that was put back prune the newest snapshot
 
 **Found by** [the independent check of the fix for rotten objects](../measurements/check-of-the-rotten-object-fix.md), made by a model. It came with d67d123e.
 
@@ -15,6 +15,6 @@ It was refused without the last 503, without the failure in step 2, and with `--
 
 **Cause.** `BackupFolder.beforeNewest` takes `history` for the newest's if it is past the snapshot that is listed before. That was 1, and the history of 2 is past it too.
 
-**A mend.** Require the snapshot with the previous number. In a scratch build the backup was then refused, and with `--keep 3` backups still went on past a rotten snapshot.
+**Fix.** It requires the snapshot with the previous number. In a scratch build the backup was then refused, and with `--keep 3` backups still went on past a rotten snapshot.
 
-**Test.** None yet.
+**Test.** `BucketAnswersTest.theHistoryOfAPrunedSnapshotIsNotTakenForTheNewests` fails without it. The finder wrote the fix, and nobody else has tried to break it.

@@ -52,6 +52,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Each move of the control shard's lead ended the backup](2027-01-10-each-move-of-the-lead-ends-a-backup.md)
 - [A start that hangs held every backup up](2027-01-10-hung-start-holds-every-backup-up.md)
 - [A former leader with a slow link to the bucket held all backups up](2027-01-10-slow-former-leader-holds-backups-up.md)
+- [One rotten object stops all backups, all offloading, or a restore (partly open)](2027-01-10-rotten-object-stops-offloading.md)
+- [A stale `history` lets a cluster that was put back prune the newest snapshot](2027-01-10-stale-history-admits-another-history.md)
 
 ## Changing the nodes
 
@@ -205,6 +207,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Lost history dropped credits and rules in silence, and a resend left old clicks unbilled](2027-01-09-a3-lost-history-dropped-credits-and-rules.md)
 - [After *Understood*, the console entered an unanswered credit twice](2027-01-09-understood-credits-twice.md)
 - [`credits send` advised a renaming that doesn't help](2027-01-10-credits-advised-to-rename-a-currency.md)
+- [An empty `currency` makes the Kafka sink drop the one beside the cost](2027-01-10-empty-currency-hides-the-costs.md)
+- [`local down` could return before a node had ended](2027-01-10-local-down-passed-over-a-dying-node.md)
+- [The Kafka sink drops a verdict's field whose name its envelope has too](2027-01-10-sink-drops-a-namesake.md)
+- [The Kafka sink lets a vague spelling replace a currency's code](2027-01-10-sink-hides-a-currency-code.md)
+- [A charge that is marked as retracted is billed](2027-01-10-withdrawn-charge-is-billed.md)
 
 ## Lost history and founding
 
@@ -243,6 +250,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [After lost history, cursors of the feed and of spend passed over new entries](2027-01-09-k124-cursors-skip-after-lost-history.md)
 - [`nodes trust` gave its word to a node that refused the token](2027-01-09-trust-meets-the-wrong-node.md)
 - [A failed deletion left a dropped log on the disk until the next start](2027-01-09-failed-deletion-left-a-dropped-log.md)
+- [A resent history was never compared again if its shard had been divided](2027-01-10-divided-shard-is-not-compared.md)
+- [After lost disks, a shard went on from a former voter](2027-01-10-former-voter-revives-a-shard.md)
+- [A resend exited with 1 and gave no reason if its node restarted](2027-01-10-resend-is-silent-about-a-restart.md)
+- [A second founding gave a survivor a floor that it never reached](2027-01-10-second-founding-sets-a-floor.md)
+- [A move that was undone within 5 minutes lost confirmed clicks](2027-01-10-undone-move.md)
 
 ## Replicas, disks and the network
 
@@ -366,7 +378,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A former leader still pulled the time past a backlog that came every 50 s](2027-01-10-former-leader-still-pulls.md)
 - [A new machine voted with the disk that a moved node had left](2027-01-10-new-machine-never-heard-of-a-move.md)
 - [A sender that pauses before a repeat and after it was passed by the time (open on a `local` cluster)](2027-01-10-pauses-around-a-repeat.md)
-- [The repeat of a retry that a resend has listed is billed again (open)](2027-01-10-repeat-of-a-listed-retry.md)
+- [The repeat of a retry that a resend has listed is billed again (open, but listed)](2027-01-10-repeat-of-a-listed-retry.md)
 - [The resend of an unchanged retry hid a later click, or listed plain rows](2027-01-10-resend-of-an-unchanged-retry.md)
 - [The runbook for a disk in doubt misread a cut link](2027-01-10-runbook-misread-a-cut-link.md)
 - [A cost beside `currency_code` was billed in the cluster's currency](2027-01-10-currency-code-billed-as-own.md)
@@ -376,7 +388,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [One node's full configuration disk kept rebooted nodes from voting (open for new logs)](2027-01-10-full-configuration-disk-blocks-reboots.md)
 - [A resend stored a void and dropped its confirmed retraction](2027-01-10-resend-drops-a-last-retraction.md)
 - [A resend held every id that had a later row, and ran out of heap](2027-01-10-resend-fills-the-heap.md)
-- [A resent click or void acts on later rows from its new stamp (open)](2027-01-10-resent-rows-act-from-their-new-stamp.md)
+- [A resent click or void acts on later rows from its new stamp (open, but listed)](2027-01-10-resent-rows-act-from-their-new-stamp.md)
 - [The manual's way to add a currency in Kafka rejected every click, or hid another currency](2027-01-10-insert-field-advice-fails.md)
 - [A sound click was rejected for the currency of its product's price](2027-01-10-products-currency-rejects-a-click.md)
 - [A score over 0.5 voided a click that its row called no fraud](2027-01-10-score-overrides-an-acquittal.md)
@@ -385,7 +397,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend said "stored 0" on slow nodes](2027-01-10-resend-misreports-on-slow-nodes.md)
 - [A void with a time under `retracted_at` voided its click](2027-01-10-time-of-retraction-passes.md)
 - [A resend left out a row of an unlisted last write, and exited with 0](2027-01-10-left-out-row-is-not-listed.md)
-- [An old disk with more records erases the mark that should refuse it (open)](2027-01-10-old-disk-outranks-a-passed-mark.md)
+- [An old disk with more records erases the mark that should refuse it](2027-01-10-old-disk-outranks-a-passed-mark.md)
 
 ## Seals and audits
 
@@ -438,6 +450,9 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [No system test met starved cores](2027-01-09-no-test-met-starved-cores.md)
 - [CI's test jobs could delete each other's classes](2027-01-09-test-jobs-deleted-each-others-classes.md)
 - [Two fixes of 0.4.0 had no test](2027-01-09-two-fixes-had-no-test.md)
+- [The browser's driver could take a stopped node's port](2027-01-10-browser-driver-took-a-nodes-port.md)
+- [`RouterTest` allowed for only one of a stall's two refusals](2027-01-10-router-test-missed-a-kind-of-stall.md)
+- [A test started a recount service beside one that had yet to end](2027-01-10-test-restarted-beside-a-running-recount.md)
 
 ## The console
 
@@ -484,7 +499,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Old notes brought revoked tokens back](2027-01-09-k93-notes-revived-revoked-tokens.md)
 - [Lost history revived a revoked token, though a node still had the revocation](2027-01-09-a3-lost-history-revived-a-token.md)
 - [A node that got only heartbeats honoured a revoked token past the minute](2027-01-09-heartbeats-keep-a-revoked-token.md)
-- [A node that was just removed answers a new token with 401 (open)](2027-01-10-removed-node-refuses-a-new-token.md)
+- [A node that was just removed answered a new token with 401](2027-01-10-removed-node-refuses-a-new-token.md)
 
 ## Upgrades
 
@@ -580,4 +595,5 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Voids were refused for notes that agree with them](2027-01-10-sound-voids-refused.md)
 - [After a full stop, the first step passed a backlog that waited for one shard (open on a `local` cluster)](2027-01-10-restart-forgets-a-waiting-backlog.md)
 - [A sound void was refused for a score of 0.0](2027-01-10-score-of-zero-refuses-a-void.md)
-- [A resend dropped a confirmed void if an older miss was repeated (open for a lost miss)](2027-01-10-repeated-miss-drops-a-lost-void.md)
+- [A resend dropped a confirmed void if an older miss was repeated (open for a lost miss that is repeated before the resend)](2027-01-10-repeated-miss-drops-a-lost-void.md)
+- [`void` voided a row whose `status` was `retracted`](2027-01-10-status-column-voids.md)

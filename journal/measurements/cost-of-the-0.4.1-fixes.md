@@ -316,11 +316,25 @@ So a difference of that size between two builds, such as 960c49a9's above, prove
 
 The fix's medians, 14.20 µs against 13.67 and a p99 of 13.02 ms, lie within the parent's ranges, so no cost is shown.
 
+## Two later fixes against their parents
+
+These ran at 250,000 a second, with a new seed each, a warm-up of 24 s and 12 s of measurement.
+
+| fix | | CPU, µs an attempt | p99, ms | wait, s |
+|---|---|---|---|---|
+| Asking before a token is called wrong: one more SHA-256 a request | Its parent, ac04cfbf | 14.54, 13.89, 11.40 | 18.6, 13.9, 12.0 | 2.4, 3.9, 1.4 |
+| | 15797e98 | 16.27, 15.97, 10.84 | 15.0, 13.9, 10.8 | 6.5, 1.0, 0.1 |
+| Rejecting a currency that is spelt out | Its parent, dbde1d3d | 10.52, 11.96, 10.25 | 11.3, 11.9, 11.2 | 0.1, 0.1, 0.1 |
+| | a2a59eb0 | 10.32, 11.51, 12.67 | 10.8, 11.9, 12.5 | 0.0, 0.1, 0.2 |
+
+**The first fix's median CPU is 15% higher, and above its parent's range.** But it also has the lowest run, and both fell as the host grew quiet. One hash for each hundred clicks can't explain 2 µs an attempt.
+The second's median is 9% higher, and within its parent's range. The generator's clicks have no unknown field, so they hardly reach its code.
+
 ## Not timed
 
 A comparison takes eight to twenty minutes, and time ran out before these:
 
-- Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, f6576990, a791abdb and fe983c38.
+- Any other fix against its own parent. They are timed only together, in the release. Among them are 7991c80f, 7ec7c39a, 42048652, 83b8f733, 556ea08f, 05fd0396, ecd296e9, 3ec03b38, 29a888cf, f6576990, a791abdb, fe983c38 and 064c1621.
 - Each case on commits after the last that its heading names.
 - The manual's other cases, and anything on separate machines. Those figures are of 0.4.0.
 - Most cases that the fixes are for: no run has a gap in time, a reboot, a resend or a stuck id.
