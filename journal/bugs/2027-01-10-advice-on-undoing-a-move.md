@@ -1,4 +1,4 @@
-# The manual's advice on undoing a move lost confirmed clicks (open)
+# The manual's advice on undoing a move lost confirmed clicks
 
 **Found by** [the independent check of restarts and moves](../measurements/check-of-homecomings-and-lost-disks.md), made by a model.
 
@@ -13,4 +13,4 @@
 
 **Cause.** The folders that were left are an old copy, so undoing a move destroys that replica. And the boot marks of 0.4.0 have no lease, so waiting doesn't end them.
 
-**To mend.** Say to undo one move at a time, with three replicas or more and all others healthy, and to reboot a first host that runs the old release.
+**Fix.** The manual now says to undo one move at a time, with three replicas or more and all others healthy, and to reboot a first host that runs the old release. The known issues list the upgrade's case. No test covers it.

@@ -255,6 +255,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend exited with 1 and gave no reason if its node restarted](2027-01-10-resend-is-silent-about-a-restart.md)
 - [A second founding gave a survivor a floor that it never reached](2027-01-10-second-founding-sets-a-floor.md)
 - [A move that was undone within 5 minutes lost confirmed clicks](2027-01-10-undone-move.md)
+- [The manual's advice on undoing a move lost confirmed clicks](2027-01-10-advice-on-undoing-a-move.md)
 
 ## Replicas, disks and the network
 
