@@ -16,8 +16,8 @@ Each cluster was stopped for 20 h. Each node was then offered 10 live clicks a s
 | One node is killed, hung or cut off about every 80 s, for 33 minutes | with the fix | 103,926 | 0 |
 | One of two new nodes keeps hanging, beside a 0.4.0 node | with the fix | 88,000 | 0 |
 
-Every node counted exactly the confirmed clicks. Each run was ended before the time had caught up, so no live click was confirmed and no seal was checked.
-Amid the 33 minutes of faults, leads moved often, and the first step of hours came only after about 29 minutes. Beside 0.4.0 the time had not moved after 16.
+Every node counted exactly the confirmed clicks, but for one that was cut off just then and answered 503. Each run was ended before the time had caught up, so no live click was confirmed and no seal was checked.
+Amid the 33 minutes of faults, leads moved often, and the first step of hours came only after over 24 minutes. Beside 0.4.0 the time had not moved after 16.
 
 **The changed tests are less strict in two places.** Each of these faults in the code fails a test of the parent, and passes the same class now.
 
