@@ -47,11 +47,11 @@ A node that had led some click shard for 10 minutes went by the slowest backlog 
 It ended the wait. On real nodes, one run each, live clicks were confirmed within 16 minutes beside a node that hung 8 s in every 93, and after 896 s beside a shard that stayed down. A backlog of 30 h was taken whole amid a kill every 85 s.
 In the model it passed 150 seeds of endless faults. Looking back only 2 minutes lost clicks in 4 of 40 seeds, and leaving the event times out in 7 of 15 cases.
 
-**But [its independent check](../measurements/check-of-the-long-view.md) lost a backlog in two ways, each with one ordinary fault.** The commit's parent kept both backlogs.
+**But [its independent check](../measurements/the-catch-up-amid-faults.md) lost a backlog in two ways, each with one ordinary fault.** The commit's parent kept both backlogs.
 
 | fault | what happened | mend |
 |---|---|---|
-| A click leader is paused from the first minute to the fifteenth | It counted the pause as watched, and leapt when it woke. 14,169 clicks were `too_old` | [Built](../experiments/long-view-after-a-pause.patch), with a test that fails without it. It did not run on real nodes |
-| Five nodes with three replicas are split for 13 minutes | Each side had its long view, and neither heard of the other's failed clicks. The small side leapt 17.5 h past a backlog that waited on the large one | Not built: no long view while a shard has lacked a leader for a minute and a node is out of reach. That brings back the wait for a shard that stays down |
+| A click leader is paused from the first minute to the fifteenth | It counted the pause as watched, and leapt when it woke. 14,169 clicks were `too_old`, in one run of two | [Built](../experiments/long-view-after-a-pause.patch), with a test that fails without it. It did not run on real nodes |
+| Five nodes with three replicas are split for 13 minutes | Each side had its long view, and neither heard of the other's failed clicks. The small side leapt 17.5 h past a backlog that waited on the large one, in both runs | Not built: no long view while a shard has lacked a leader for a minute and a node is out of reach. That brings back the wait for a shard that stays down |
 
 The model had neither a paused node nor a partition with leaders on both sides. A wait that an operator can end is better than a loss, so the attempt was undone. Put both faults into the model before the next one.

@@ -1,4 +1,4 @@
-# The small side of a partition passed a backlog (open)
+# The small side of a partition passed a backlog
 
 **Found by** the independent check of [the catch-up amid faults](2027-01-10-flapping-node-holds-the-time.md), made by a model. It is new with that fix.
 
@@ -15,3 +15,5 @@ It takes fewer replicas than nodes. By the code, the large side passes a sender 
 **Fix.** None yet. The long view could end while a click shard has had no leader in reach for a minute and some node is out of reach. That was not built. Live clicks would again wait a day for a shard whose nodes stay down.
 
 **Test.** None. In `BacklogTest`'s model, the node that takes the requests is heard by all or by none, and the clock is told which.
+
+**Ended** by [undoing the commit](2027-01-10-flapping-node-holds-the-time.md#the-long-view) that brought it. No release had it.

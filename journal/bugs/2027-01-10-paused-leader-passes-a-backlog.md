@@ -1,4 +1,4 @@
-# A leader that woke from a pause passed a backlog (open)
+# A leader that woke from a pause passed a backlog
 
 **Found by** the independent check of [the catch-up amid faults](2027-01-10-flapping-node-holds-the-time.md), made by a model. It is new with that fix.
 
@@ -14,3 +14,5 @@ The node still believes in its old lead, so the pause counts as ten minutes of w
 **Fix.** None yet. In `Peers.clickLeads`, failures should not count as told when `mayBeStale` is set.
 
 **Test.** None. `BacklogTest`'s model pauses no node.
+
+**Ended** by [undoing the commit](2027-01-10-flapping-node-holds-the-time.md#the-long-view) that brought it. No release had it.

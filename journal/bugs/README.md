@@ -106,6 +106,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A long gap couldn't be replayed before it was accepted, and its credit was rejected](2027-01-09-k109-gap-cannot-be-replayed.md)
 - [Catching up made replayed late clicks too old, and the time ran before `found`](2027-01-09-k110-catching-up-ages-late-clicks.md)
 - [After a long stop the Kafka sink held the clock back, or aged its own backlog](2027-01-09-k111-sink-and-the-lagging-clock.md)
+- [The small side of a partition passed a backlog](2027-01-10-minority-passes-a-backlog.md)
+- [A leader that woke from a pause passed a backlog](2027-01-10-paused-leader-passes-a-backlog.md)
 
 ## Cold storage
 
