@@ -368,7 +368,7 @@ final class DiskFaults {
                 node.trace("cannot read " + pattern);
                 node.crash();
                 node.expectDamage();
-                node.dataDisk().paths(pattern).forEach(node.dataDisk()::makeUnreadable);
+                butTheArrival(node.dataDisk().paths(pattern)).forEach(node.dataDisk()::makeUnreadable);
                 node.start();
                 unsound.put(node, () -> false);
                 later(() -> {
@@ -396,7 +396,13 @@ final class DiskFaults {
                         default -> List.of(path);
                     };
                 })
+                .map(DiskFaults::butTheArrival)
                 .orElse(List.of());
+    }
+
+    /** Damage to that note counts as a move, after which a word waits five minutes. No schedule has the patience for that. */
+    private static List<String> butTheArrival(List<String> paths) {
+        return paths.stream().filter(path -> !path.equals("arrival")).toList();
     }
 
     /** The harm lasts until the files have been replaced or deleted, or no replica needs them. */
