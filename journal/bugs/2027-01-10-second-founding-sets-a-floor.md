@@ -18,3 +18,6 @@ It asks for those disks only if the logs share nothing, with a request that ever
 **What is left.** Digests are still compared across foundings, which is [a lead](../measurements/check-of-operator-tools-in-pairs.md#leads). It can't explain this failure, since the second founding had one node.
 
 **Test.** `OtherFoundingTest` holds back the survivor's application, so that the other leader answers first. Without the fix it failed in both of two runs.
+
+**Leads,** from an independent reading. Beside a second founding that runs 0.3.0, the wait remains. And an empty log is strange to every other, so the lists of first disks alone decide for it:
+a node with a stale list from format 1, restarted before its first entry, would drop all answers. Neither was run, and neither would lose a write.

@@ -15,3 +15,6 @@ On real machines these two nodes would have waited anyway, having rebooted. The 
 | Undo the rule | It would bring back the loss that it ends |
 
 **Left.** No schedule has a damaged note beside a bare majority. A read error that passes still costs a word 5 minutes.
+
+**An independent reading** confirmed the cause. With the damage and 300 s more patience, the backup was answered 4 s after the wait had ended, and the schedule kept every invariant.
+It judged the change as strict as the simulation was before the rule. It spares the file in every schedule, which is a little more than it must.

@@ -456,6 +456,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The browser's driver could take a stopped node's port](2027-01-10-browser-driver-took-a-nodes-port.md)
 - [`RouterTest` allowed for only one of a stall's two refusals](2027-01-10-router-test-missed-a-kind-of-stall.md)
 - [A test started a recount service beside one that had yet to end](2027-01-10-test-restarted-beside-a-running-recount.md)
+- [The simulation did not wait the five minutes that a word can take](2027-01-10-simulation-did-not-await-a-word.md)
 
 ## The console
 
