@@ -4,7 +4,7 @@
   <parent>
     <groupId>clickledger</groupId>
     <artifactId>clickledger</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>clickledger-recount</artifactId>
   <description>The independent recount and the offline verifier.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>clickledger</groupId>
     <artifactId>clickledger</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>clickledger-testkit</artifactId>
   <description>What the tests of several modules share: the simple model of the rules, a loop run by hand, and the mark of a known issue.</description>

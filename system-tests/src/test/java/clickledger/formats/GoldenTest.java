@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class GoldenTest {
     /** The newest version that a release has shipped. Its file, and those before it, never change. */
-    private static final int RELEASED = 3;
+    private static final int RELEASED = 4;
 
     private static final Path GOLDEN = Path.of("src/test/resources/formats");
 

@@ -13,7 +13,8 @@ import java.util.List;
 /** The real programs of an earlier release. They are built from the history once, and kept in {@code target}. */
 public enum Release {
     V0_3_0("0.3.0", 2, "b8b6c0a1"),
-    V0_4_0("0.4.0", 3, "483bcf3a");
+    V0_4_0("0.4.0", 3, "483bcf3a"),
+    V0_4_1("0.4.1", 4, "732b362d");
 
     public final String number;
     public final int formatVersion;

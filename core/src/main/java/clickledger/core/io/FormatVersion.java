@@ -12,7 +12,7 @@ public final class FormatVersion {
 
     /** Not a constant, which other classes would copy: a test builds a next release by replacing a few classes. */
     public static int newest() {
-        return 4;
+        return 5;
     }
 
     /** For a kind of file with a version of its own. */
