@@ -76,6 +76,7 @@ class ArchiveProtocolTest {
     private boolean memoryLasts;
     private boolean firstCheckerHangs;
     private boolean backgroundIsPrompt;
+    private CompletableFuture<?> backgroundResumes = CompletableFuture.completedFuture(null);
     private Integer hungChecker;
     private int clicks;
     private final World world = new World(scheduler, spec(), 3, this::open);
@@ -102,6 +103,32 @@ class ArchiveProtocolTest {
 
         assertEveryNodeHoldsExactlyTheListedFiles(6);
         assertThat(writers).hasSize(6).containsOnly(leader().id());
+    }
+
+    @Test
+    void aLeaderThatWritesSegmentsToFreeMemoryDoesNotWriteThemAgain() {
+        Node leader = leader();
+        backgroundResumes = new CompletableFuture<>();
+        fill(12);
+        assertThat(writers).as("with no background, so on the loop").contains(leader.id());
+        backgroundResumes.complete(null);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(12);
+        assertThat(writers).filteredOn(node -> node == leader.id()).hasSize(12);
+    }
+
+    @Test
+    void filesThatWereWrittenToFreeMemoryAreStillChecked() {
+        world.group(SHARD).members().forEach(member -> inspector.await(SHARD, member, WHOLE, _ -> true));
+        stopsAreExpected = true;
+        wrongWrites = 3;
+        backgroundResumes = new CompletableFuture<>();
+        fill(12);
+        backgroundResumes.complete(null);
+
+        assertEveryNodeHoldsExactlyTheListedFiles(12);
+        assertEveryClickCostsOne();
+        assertThat(restarted).isNotEmpty();
     }
 
     @Test
@@ -502,6 +529,9 @@ class ArchiveProtocolTest {
     /** The simulation lets one piece of background work in twenty take up to 2 s, which would hide a timer's length. */
     private ReplicaContext promptIfAsked(ReplicaContext context) {
         Loop loop = Interposer.wrap(Loop.class, context.loop(), "background", (work, background) -> {
+            if (!backgroundResumes.isDone()) {
+                return backgroundResumes.thenCompose(_ -> (CompletableFuture<?>) background.apply(work));
+            }
             if (!backgroundIsPrompt) {
                 return background.apply(work);
             }
