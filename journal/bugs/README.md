@@ -5,6 +5,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 
 ## Backups and restores
 
+- [K149, K150: a restore believed a proxy's 404, and ended at one 408](2027-01-10-k149-restore-believes-a-proxy.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
 - [A backup claimed to be complete into the future](2027-01-07-backup-claims-the-future.md)
 - [Backups of an empty cluster pruned the last good snapshot](2027-01-07-backup-of-a-second-founding.md)

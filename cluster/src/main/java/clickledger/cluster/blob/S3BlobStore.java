@@ -41,8 +41,10 @@ public final class S3BlobStore implements BlobStore {
     private static final int BAD_REQUEST = 400;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
+    private static final int REQUEST_TIMEOUT = 408;
     private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
+    private static final int TOO_LARGE = 413;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int SERVER_ERROR = 500;
     private static final int UNAVAILABLE = 503;
@@ -115,19 +117,20 @@ public final class S3BlobStore implements BlobStore {
 
     @Override
     public Optional<byte[]> get(String key, long offset, int length) throws IOException {
+        return unlessAbsent(key, () -> piece(key, offset, length));
+    }
+
+    private byte[] piece(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        return unlessAbsent(key, () -> {
-            try {
-                return s3.getObjectAsBytes(
-                                get -> get.bucket(bucket).key(full(key)).range(range))
-                        .asByteArrayUnsafe();
-            } catch (S3Exception e) {
-                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
-                    return new byte[0];
-                }
-                throw e;
+        try {
+            return s3.getObjectAsBytes(get -> get.bucket(bucket).key(full(key)).range(range))
+                    .asByteArrayUnsafe();
+        } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return new byte[0];
             }
-        });
+            throw e;
+        }
     }
 
     @Override
@@ -166,13 +169,17 @@ public final class S3BlobStore implements BlobStore {
 
     @Override
     public long sizeBytes(String key) throws IOException {
-        return key.isEmpty()
-                ? -1
-                : unlessAbsent(
-                                key,
-                                () -> s3.headObject(head -> head.bucket(bucket).key(full(key)))
-                                        .contentLength())
-                        .orElse(-1L);
+        return key.isEmpty() ? -1 : unlessAbsent(key, () -> head(key)).orElse(-1L);
+    }
+
+    /** The SDK takes any 404 to a HEAD for an absent key, also a proxy's. Only the answer to a GET has a body that says so. */
+    private long head(String key) {
+        try {
+            return s3.headObject(head -> head.bucket(bucket).key(full(key))).contentLength();
+        } catch (NoSuchKeyException e) {
+            piece(key, 0, 1);
+            throw SdkException.create("a HEAD did not find it, but a GET did", e);
+        }
     }
 
     @Override
@@ -261,20 +268,23 @@ public final class S3BlobStore implements BlobStore {
         }
     }
 
-    /** Keys that have expired may be renewed in their file. They get 400, which for a HEAD has no body to say why. */
+    /** Whether the bucket itself has said no, and would say so again. */
     private boolean isRefusal(RuntimeException failure) {
-        return failure instanceof AwsServiceException answer
-                && answer.statusCode() < SERVER_ERROR
-                && !answer.isThrottlingException()
-                && answer.statusCode() != BAD_REQUEST
-                && !isCutNotFound(answer)
-                && !(answer.statusCode() == FORBIDDEN && keys.haveJustChanged());
+        if (!(failure instanceof AwsServiceException answer) || answer.isThrottlingException()) {
+            return false;
+        }
+        return switch (answer.statusCode()) {
+            // Keys that have expired get 400, and may be renewed in their file.
+            case BAD_REQUEST, REQUEST_TIMEOUT -> false;
+            case FORBIDDEN -> !keys.haveJustChanged();
+            case CONFLICT, PRECONDITION_FAILED, TOO_LARGE -> true;
+            default -> answer.statusCode() < SERVER_ERROR && hasErrorCode(answer);
+        };
     }
 
-    /** Only its body says whether the key is absent, or the whole bucket. */
-    private static boolean isCutNotFound(AwsServiceException answer) {
-        return answer.statusCode() == NOT_FOUND
-                && (answer.awsErrorDetails() == null || answer.awsErrorDetails().errorCode() == null);
+    /** A proxy's own page has none, and nor has an answer that was cut off. */
+    private static boolean hasErrorCode(AwsServiceException answer) {
+        return answer.awsErrorDetails() != null && answer.awsErrorDetails().errorCode() != null;
     }
 
     private static boolean hasStatus(IOException failure, int status) {

@@ -40,7 +40,8 @@ final class S3Clients {
                         .connectionTimeout(Duration.ofSeconds(3))
                         .socketTimeout(Duration.ofSeconds(20)))
                 // The socket's timeout doesn't cover a write that the other end has stopped reading.
-                .overrideConfiguration(calls -> calls.apiCallAttemptTimeout(Duration.ofMinutes(2)))
+                .overrideConfiguration(calls ->
+                        calls.apiCallAttemptTimeout(Duration.ofMinutes(2)).addExecutionInterceptor(new NoWebPages()))
                 .build();
     }
 

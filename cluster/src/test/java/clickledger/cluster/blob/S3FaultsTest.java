@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.exception.SdkException;
 
 /** The real client, against a server that gives scripted answers. */
@@ -123,6 +125,41 @@ class S3FaultsTest {
     }
 
     @Test
+    void anObjectIsAbsentOnlyIfAGetSaysSo() throws IOException {
+        script.add(size(7));
+        script.addAll(Collections.nCopies(4, page(404)));
+        script.add(size(7));
+        script.addAll(List.of(page(404), answer(206, "x"), size(7)));
+        script.addAll(List.of(answer(404, ""), error(404, "NoSuchKey")));
+
+        assertThat(store.sizeBytes("a")).isEqualTo(7);
+        assertThat(store.sizeBytes("a")).as("through an outage").isEqualTo(7);
+        assertThat(store.sizeBytes("a")).as("at the end of one").isEqualTo(7);
+        assertThat(store.sizeBytes("a")).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 302, 404, 405, 408, 421, 425, 499})
+    void aProxysOwnPageIsWaitedOut(int status) throws IOException {
+        script.addAll(List.of(answer(200, "one"), page(status), answer(200, "two")));
+        script.addAll(List.of(
+                page(status),
+                answer(200, "<ListBucketResult><Contents><Key>main/a</Key></Contents></ListBucketResult>")));
+        store.get("a");
+
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
+        assertThat(store.list("")).containsExactly("a");
+    }
+
+    @Test
+    void theBucketsOwnTimeoutIsAskedAgain() throws IOException {
+        script.addAll(List.of(answer(200, "one"), error(408, "Timeout"), answer(200, "two")));
+        store.get("a");
+
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
+    }
+
+    @Test
     void renewedKeysAreUsedAtOnce() throws IOException {
         script.addAll(Collections.nCopies(2, answer(200, "x")));
         store.get("a");
@@ -163,10 +200,7 @@ class S3FaultsTest {
 
     @Test
     void anUploadThatIsGoneHasEndedWellOnlyIfTheObjectHasItsBytes() {
-        HttpHandler size = call -> {
-            call.getResponseHeaders().set("Content-Length", Integer.toString(PART_BYTES + 2));
-            call.sendResponseHeaders(200, -1);
-        };
+        HttpHandler size = size(PART_BYTES + 2);
 
         upload(error(404, "NoSuchUpload"), size, answer(200, "\0".repeat(PART_BYTES + 2)));
         assertThatException()
@@ -196,6 +230,21 @@ class S3FaultsTest {
 
     private void useKey(String id) throws IOException {
         Files.writeString(keys, "[default]\naws_access_key_id=" + id + "\naws_secret_access_key=secret\n");
+    }
+
+    private static HttpHandler size(int sizeBytes) {
+        return call -> {
+            call.getResponseHeaders().set("Content-Length", Integer.toString(sizeBytes));
+            call.sendResponseHeaders(200, -1);
+        };
+    }
+
+    private static HttpHandler page(int status) {
+        return call -> {
+            call.getResponseHeaders().set("Content-Type", "text/html; charset=utf-8");
+            answer(status, call.getRequestMethod().equals("HEAD") ? "" : "<h1>Back soon</h1>")
+                    .handle(call);
+        };
     }
 
     private static HttpHandler error(int status, String code) {
