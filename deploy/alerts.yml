@@ -1,5 +1,7 @@
 # Prometheus alert rules. Scrape each cluster as a job of its own, whose name starts with "clickledger".
 # Each alert has a section in docs/runbooks.md.
+# One fault sends one page: a page counts the shards or nodes that it is about, which "clickledger status" names, and it is held back
+# while its cause pages. It is never held back by a milder fault.
 groups:
   - name: clickledger
     rules:
@@ -13,25 +15,29 @@ groups:
           runbook: docs/runbooks.md#clusterdown
 
       - alert: ShardHasNoLeader
-        expr: max by (job, shard) (clickledger_shard_has_leader) == 0
+        expr: |
+          count by (job) (max by (job, shard) (clickledger_shard_has_leader) == 0)
+            unless on (job) ALERTS{alertname=~"DiskInDoubt", alertstate="firing"}
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.shard }} has no leader."
+          summary: "{{ $value }} shards have no leader."
           runbook: docs/runbooks.md#shardhasnoleader
 
       - alert: DiskInDoubt
-        expr: clickledger_replicas_in_doubt > 0
+        expr: count by (job) (clickledger_replicas_in_doubt > 0)
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} can't tell whether its disk is an old copy, and {{ $value }} shards wait."
+          summary: "{{ $value }} nodes can't tell whether their disk is an old copy, and shards wait for them."
           runbook: docs/runbooks.md#diskindoubt
 
       - alert: WritesRefused
         expr: |
           sum by (job) (rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code!~"2..|422"}[2m]))
             / sum by (job) (rate(clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks"}[2m])) > 0.05
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt", alertstate="firing"}
+            unless on (job) abs(clickledger_clock_lag_seconds) > 300
         for: 3m
         labels: {severity: page}
         annotations:
@@ -99,50 +105,62 @@ groups:
       # The second line catches a voter that has gone. It compares with a number that held for an hour, as a move's doesn't.
       - alert: ShardLacksReplicas
         expr: |
-          max by (job, shard) (clickledger_shard_serving_voters) < max by (job, shard) (clickledger_shard_voters)
-            or max by (job, shard) (clickledger_shard_serving_voters)
-              < max_over_time(min_over_time(max by (job, shard) (clickledger_shard_voters)[1h:1m])[1h:1m])
+          count by (job) (
+            max by (job, shard) (clickledger_shard_serving_voters) < max by (job, shard) (clickledger_shard_voters)
+              or max by (job, shard) (clickledger_shard_serving_voters)
+                < max_over_time(min_over_time(max by (job, shard) (clickledger_shard_voters)[1h:1m])[1h:1m]))
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt|ReplicaFailing|ReplicaHalted", alertstate="firing"}
         for: 15m
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value }} replicas of {{ $labels.shard }} serve."
+          summary: "{{ $value }} shards lack a replica."
           runbook: docs/runbooks.md#shardlacksreplicas
 
+      # The wait is longer than the range, so a planned restart or move passes.
       - alert: ElectionsFrequent
-        expr: max by (job, shard) (changes(clickledger_replica_term[15m])) > 5
+        expr: count by (job) (max by (job, shard) (changes(clickledger_replica_term[15m])) > 5)
+        for: 20m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.shard }} keeps holding elections."
+          summary: "{{ $value }} shards keep holding elections."
           runbook: docs/runbooks.md#electionsfrequent
 
       - alert: ReplicaFailing
-        expr: increase(clickledger_replica_failures_total[15m]) > 3
+        expr: count by (job) (increase(clickledger_replica_failures_total[15m]) > 3)
         labels: {severity: page}
         annotations:
-          summary: "A replica on {{ $labels.instance }} keeps stopping."
+          summary: "Replicas keep stopping on {{ range printf `increase(clickledger_replica_failures_total{job=%q}[15m]) > 3` $labels.job | query | sortByLabel `instance` }}{{ .Labels.instance }} {{ end }}"
           runbook: docs/runbooks.md#replicafailing
 
       - alert: WatermarkLagging
-        expr: max by (job) (clickledger_cluster_timestamp_seconds) - on (job) group_right max by (job, shard) (clickledger_ledger_watermark_timestamp_seconds) > 90
+        expr: |
+          max by (job) (clickledger_cluster_timestamp_seconds)
+            - min by (job) (max by (job, shard) (clickledger_ledger_watermark_timestamp_seconds)) > 90
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt", alertstate="firing"}
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The counts of {{ $labels.shard }} are {{ $value | humanizeDuration }} old."
+          summary: "Counts are up to {{ $value | humanizeDuration }} old."
           runbook: docs/runbooks.md#watermarklagging
 
       - alert: OutboxFilling
-        expr: max by (job, shard) (clickledger_shard_outbox_bytes) > 2^30
+        expr: |
+          max by (job) (clickledger_shard_outbox_bytes) > 2^30
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt", alertstate="firing"}
+        for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.shard }} holds {{ $value | humanize1024 }}B for ledger shards, and refuses clicks at 4 GiB."
+          summary: "A click shard holds {{ $value | humanize1024 }}B for ledger shards, and refuses clicks at 4 GiB."
           runbook: docs/runbooks.md#outboxfilling
 
       - alert: ArchiveBehind
-        expr: min by (job, shard) (clickledger_shard_unarchived_segments) > 8
+        expr: |
+          max by (job) (min by (job, shard) (clickledger_shard_unarchived_segments)) > 8
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt", alertstate="firing"}
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.shard }} has {{ $value }} segments that are not archived."
+          summary: "A click shard has {{ $value }} segments that are not archived."
           runbook: docs/runbooks.md#archivebehind
 
       - alert: SealLate
@@ -154,37 +172,38 @@ groups:
 
       - alert: DiskFilling
         expr: |
-          clickledger_disk_free_bytes < 2 * clickledger_disk_reserve_bytes
-            or predict_linear(clickledger_disk_free_bytes[6h], 12 * 3600) < clickledger_disk_reserve_bytes
+          count by (job) (
+            clickledger_disk_free_bytes < 2 * clickledger_disk_reserve_bytes
+              or predict_linear(clickledger_disk_free_bytes[6h], 12 * 3600) < clickledger_disk_reserve_bytes)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is near its reserve, or will be within 12 hours."
+          summary: "The disks of {{ $value }} nodes are near their reserve, or will be within 12 hours. {{ range printf `bottomk(1, clickledger_disk_free_bytes{job=%q})` $labels.job | query }}{{ .Labels.instance }} has the least room.{{ end }}"
           runbook: docs/runbooks.md#diskfilling
 
       - alert: SideDiskFull
-        expr: clickledger_side_disk_low == 1
+        expr: count by (job) (clickledger_side_disk_low == 1)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} is nearly full."
+          summary: "{{ $value }} cold or configuration disks are nearly full."
           runbook: docs/runbooks.md#sidediskfull
 
       - alert: ColdDiskAway
-        expr: clickledger_cold_disk_absent == 1 or clickledger_cold_disk_hangs == 1
+        expr: count by (job) (clickledger_cold_disk_absent == 1 or clickledger_cold_disk_hangs == 1)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The cold disk of {{ $labels.instance }} is not mounted, or hangs."
+          summary: "The cold disks of {{ $value }} nodes are not mounted, or hang."
           runbook: docs/runbooks.md#colddiskaway
 
       # A scrape that checks the certificate fails instead, which fires NodeDown or ClusterDown.
       - alert: CertificateInvalid
-        expr: clickledger_certificate_invalid == 1
+        expr: count by (job) (clickledger_certificate_invalid == 1)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Clients refuse {{ $labels.instance }}, because its certificate has expired or is not valid yet."
+          summary: "Clients refuse {{ $value }} nodes, whose certificates have expired or are not valid yet."
           runbook: docs/runbooks.md#certificateinvalid
 
       - alert: CertificateRefused
@@ -212,7 +231,10 @@ groups:
           runbook: docs/runbooks.md#offloadfailing
 
       - alert: BackupBehind
-        expr: time() - max by (job) (clickledger_backup_complete_through_seconds) > 3 * max by (job) (clickledger_backup_interval_seconds > 0)
+        expr: |
+          time() - max by (job) (clickledger_backup_complete_through_seconds) > 3 * max by (job) (clickledger_backup_interval_seconds > 0)
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt", alertstate="firing"}
+            unless on (job) abs(clickledger_clock_lag_seconds) > 300
         for: 5m
         labels: {severity: page}
         annotations:
@@ -242,26 +264,26 @@ groups:
           runbook: docs/runbooks.md#statemended
 
       - alert: RowsSetAside
-        expr: clickledger_set_aside_histories > 0
+        expr: count by (job) (clickledger_set_aside_histories > 0)
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has set aside rows that the cluster may have confirmed, and lacks."
+          summary: "{{ $value }} nodes have set aside rows that the cluster may have confirmed, and lacks."
           runbook: docs/runbooks.md#rowssetaside
 
       - alert: ReplicaHalted
-        expr: clickledger_halted_replicas > 0
+        expr: count by (job) (clickledger_halted_replicas > 0)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "A replica on {{ $labels.instance }} can't run from its state, and has none to copy."
+          summary: "Replicas on {{ $value }} nodes can't run from their state, and have none to copy."
           runbook: docs/runbooks.md#replicahalted
 
       - alert: FileDamaged
-        expr: clickledger_damaged_files > 0
+        expr: count by (job) (clickledger_damaged_files > 0)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has missing or damaged files that no other replica has given yet."
+          summary: "{{ $value }} nodes have missing or damaged files that no other replica has given yet."
           runbook: docs/runbooks.md#filedamaged
 
       - alert: ClusterTimeApart
@@ -284,6 +306,7 @@ groups:
         expr: |
           sum by (job) (increase(clickledger_gateway_attempts_total[10m])) == 0
             and sum by (job) (increase(clickledger_gateway_attempts_total[1d])) > 10000
+            unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt|CertificateInvalid", alertstate="firing"}
         labels: {severity: page}
         annotations:
           summary: "No click has arrived for ten minutes."

@@ -218,6 +218,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 
 ## Lost history and founding
 
+- [Of two `found` at once, one failed](2027-01-10-two-founds-at-once.md)
 - [A drained witness that was low on disk deleted a fork's only copy](2027-01-07-drained-witness-low-on-disk.md)
 - [After a fork, a follower that had every entry stayed not ready](2027-01-07-follower-chases-a-lost-entry.md)
 - [A control shard that had lost history forgot nodes that served](2027-01-07-forgotten-roster.md)

@@ -58,8 +58,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="clickledger"}', values: 0x30}
-      - {series: 'clickledger_shard_has_leader{shard="s", instance="a"}', values: 0x30}
-      - {series: 'clickledger_shard_has_leader{shard="s", instance="b"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{job="leaderless", shard="s", instance="a"}', values: 0x30}
+      - {series: 'clickledger_shard_has_leader{job="leaderless", shard="s", instance="b"}', values: 0x30}
       - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="200"}', values: 0+1000x30}
       - {series: 'clickledger_http_request_duration_seconds_count{method="POST", route="/v1/clicks", code="429"}', values: 0+100x30}
       - {series: 'clickledger_http_request_duration_seconds_bucket{method="POST", route="/v1/clicks", le="0.25"}', values: 0+900x30}
@@ -70,7 +70,7 @@ tests:
       - {series: 'clickledger_shard_voters{shard="s"}', values: 3x5 2x24}
       - {series: 'clickledger_shard_serving_voters{shard="s"}', values: 2x30}
       - {series: 'clickledger_replica_term{shard="s"}', values: 1+1x30}
-      - {series: 'clickledger_replica_failures_total', values: 0+1x30}
+      - {series: 'clickledger_replica_failures_total{job="failing"}', values: 0+1x30}
       - {series: 'clickledger_cluster_timestamp_seconds', values: 100+60x30}
       - {series: 'clickledger_ledger_watermark_timestamp_seconds{shard="s"}', values: 100x30}
       - {series: 'clickledger_shard_outbox_bytes{shard="s"}', values: 2000000000x30}
@@ -81,9 +81,9 @@ tests:
       - {series: 'clickledger_repaired_files_total', values: 0x20 1x9}
       - {series: 'clickledger_damaged_files', values: 1x30}
       - {series: 'clickledger_mend_timestamp_seconds{shard="s", kind="id_index"}', values: _x20 1200x9}
-      - {series: 'clickledger_halted_replicas', values: 1x30}
+      - {series: 'clickledger_halted_replicas{job="halted"}', values: 1x30}
       - {series: 'clickledger_set_aside_histories', values: 1x30}
-      - {series: 'clickledger_replicas_in_doubt', values: 1x30}
+      - {series: 'clickledger_replicas_in_doubt{job="doubt"}', values: 1x30}
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
@@ -96,7 +96,7 @@ tests:
       - {series: 'clickledger_offload_copies_missing', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
-      - {series: 'clickledger_clock_lag_seconds', values: 259200x30}
+      - {series: 'clickledger_clock_lag_seconds{job="time"}', values: 259200x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -119,7 +119,7 @@ tests:
           - {labels: '{alertname="SealLate"}', value: 1}
           - {labels: '{alertname="DiskFilling"}', value: 1}
           - {labels: '{alertname="SideDiskFull"}', value: 1}
-          - {labels: '{alertname="ColdDiskAway"}', value: 2}
+          - {labels: '{alertname="ColdDiskAway"}', value: 1}
           - {labels: '{alertname="CertificateInvalid"}', value: 1}
           - {labels: '{alertname="CertificateRefused"}', value: 1}
           - {labels: '{alertname="BackupBehind"}', value: 1}
@@ -132,6 +132,72 @@ tests:
           - {labels: '{alertname="FileDamaged"}', value: 1}
           - {labels: '{alertname="ClockWrong"}', value: 1}
           - {labels: '{alertname="ClusterTimeApart"}', value: 1}
+  - name: a dead node sends one page, however many shards it has
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_shard_voters{job="clickledger", shard="a"}', values: 3x30}
+      - {series: 'clickledger_shard_serving_voters{job="clickledger", shard="a"}', values: 2x30}
+      - {series: 'clickledger_shard_voters{job="clickledger", shard="b"}', values: 3x30}
+      - {series: 'clickledger_shard_serving_voters{job="clickledger", shard="b"}', values: 2x30}
+      - {series: 'clickledger_shard_voters{job="clickledger", shard="c"}', values: 3x30}
+      - {series: 'clickledger_shard_serving_voters{job="clickledger", shard="c"}', values: 2x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="ShardLacksReplicas"}', value: 1}]
+  - name: a lost majority sends one page, and a symptom that outlasts it sends its own
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_shard_has_leader{job="clickledger", shard="a"}', values: 0x30 1x10}
+      - {series: 'clickledger_shard_voters{job="clickledger", shard="a"}', values: 3x41}
+      - {series: 'clickledger_shard_serving_voters{job="clickledger", shard="a"}', values: 1x30 3x10}
+      - {series: 'clickledger_ledger_watermark_timestamp_seconds{job="clickledger", shard="a"}', values: 100x41}
+      - {series: 'clickledger_shard_outbox_bytes{job="clickledger", shard="a"}', values: 2000000000x30 0x10}
+      - {series: 'clickledger_shard_has_leader{job="clickledger", shard="b"}', values: 0x30 1x10}
+      - {series: 'clickledger_shard_voters{job="clickledger", shard="b"}', values: 3x41}
+      - {series: 'clickledger_shard_serving_voters{job="clickledger", shard="b"}', values: 1x30 3x10}
+      - {series: 'clickledger_ledger_watermark_timestamp_seconds{job="clickledger", shard="b"}', values: 100x41}
+      - {series: 'clickledger_shard_outbox_bytes{job="clickledger", shard="b"}', values: 2000000000x30 0x10}
+      - {series: 'clickledger_cluster_timestamp_seconds{job="clickledger"}', values: 100+60x41}
+      - {series: 'clickledger_http_request_duration_seconds_count{job="clickledger", method="POST", route="/v1/clicks", code="503"}', values: 0+100x30 3000x10}
+      - {series: 'clickledger_backup_complete_through_seconds{job="clickledger"}', values: 0x30 1860+60x10}
+      - {series: 'clickledger_backup_interval_seconds{job="clickledger"}', values: 90x41}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="ShardHasNoLeader"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="WatermarkLagging"}', value: 1}]
+  - name: a fault of every node sends one page, which names the nodes if status can't
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_replica_failures_total{job="clickledger", instance="a"}', values: 0+1x30}
+      - {series: 'clickledger_certificate_invalid{job="clickledger", instance="a"}', values: 1x30}
+      - {series: 'clickledger_disk_reserve_bytes{job="clickledger", instance="a"}', values: 1000x30}
+      - {series: 'clickledger_disk_free_bytes{job="clickledger", instance="a"}', values: 1500x30}
+      - {series: 'clickledger_replica_failures_total{job="clickledger", instance="b"}', values: 0+1x30}
+      - {series: 'clickledger_certificate_invalid{job="clickledger", instance="b"}', values: 1x30}
+      - {series: 'clickledger_disk_reserve_bytes{job="clickledger", instance="b"}', values: 1000x30}
+      - {series: 'clickledger_disk_free_bytes{job="clickledger", instance="b"}', values: 1500x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="ReplicaFailing"}', value: 1}, {labels: '{alertname="CertificateInvalid"}', value: 1}, {labels: '{alertname="DiskFilling"}', value: 1}]
+    alert_rule_test:
+      - alertname: ReplicaFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: clickledger, severity: page}
+            exp_annotations: {summary: "Replicas keep stopping on a b ", runbook: "docs/runbooks.md#replicafailing"}
+  - name: the elections of a planned restart open no ticket
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_replica_term{shard="s"}', values: 1+2x8 17x40}
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[45m])
+        eval_time: 45m
+        exp_samples: []
   - name: one node down pages nobody; all down does, also once they have left discovery
     interval: 1m
     input_series:

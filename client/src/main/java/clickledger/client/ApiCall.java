@@ -107,9 +107,7 @@ final class ApiCall extends Retried<Response> {
 
     private boolean hasOutageLasted(@Nullable Response response) {
         // A machine that has been removed or replaced still answers, but will never serve.
-        boolean isShutOut =
-                response != null && "shut_out".equals(ApiException.of(response).code());
-        if (!isShutOut && !nodes.areMostDown()) {
+        if (!hasCode(response, "shut_out") && !nodes.areMostDown()) {
             outageSeenNs = null;
             return false;
         }
@@ -128,6 +126,11 @@ final class ApiCall extends Retried<Response> {
         if (response == null) {
             return request.repeatable() || failure instanceof NotSentException;
         }
-        return response.isOverloaded() || (response.isUnavailable() && request.repeatable());
+        return response.isOverloaded()
+                || (response.isUnavailable() && request.repeatable() && !hasCode(response, "https_only"));
+    }
+
+    private static boolean hasCode(@Nullable Response response, String code) {
+        return response != null && code.equals(ApiException.of(response).code());
     }
 }

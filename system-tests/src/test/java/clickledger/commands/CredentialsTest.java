@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.cli.local.LocalCluster;
+import clickledger.server.node.Node;
 import clickledger.support.Command;
+import clickledger.support.EmbeddedCluster;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,8 +16,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +58,22 @@ class CredentialsTest {
             Command run = clickledger("import", file, "--url", "https://127.0.0.1:" + plain.getLocalPort());
 
             assertThat(run.exitCode()).isOne();
-            assertThat(run.err()).contains("cannot connect to https://127.0.0.1:");
+            assertThat(run.err()).contains("cannot connect to https://127.0.0.1:", "begin its URL with http://");
+        }
+    }
+
+    @Test
+    void aWrongSchemeAndAMissingAuthorityAreNamed() throws IOException {
+        LocalCluster.Shape shape =
+                new LocalCluster.Shape(3, Instant.parse("2027-01-05T12:00:00Z"), Map.of("shards", "1"), true);
+        try (EmbeddedCluster _ = new EmbeddedCluster(directory, shape, Node.Environment.REAL)) {
+            String url = LocalCluster.open(directory).urls().getFirst();
+
+            assertThat(clickledger("periods --url", url.replace("https", "http"))
+                            .err())
+                    .contains("begin its URL with https://")
+                    .doesNotContain("still trying");
+            assertThat(clickledger("periods --url", url).err()).contains("ca.pem with --ca");
         }
     }
 

@@ -32,7 +32,12 @@ class OnCallTest {
             Command healthy = Command.run(directory, "status", "--wait");
             assertThat(healthy.exitCode()).as(healthy.err()).isZero();
             assertThat(healthy.out())
-                    .contains("accepting   yes", "replicated  yes", "fresh       yes", "sealing     yes");
+                    .contains(
+                            "accepting   yes",
+                            "replicated  yes",
+                            "fresh       yes",
+                            "sealing     yes",
+                            "survives    the loss of any 1 of 3");
 
             cluster.store("/v1/clicks", List.of(Api.click("c", 1, 1, cluster.now(), 1)));
             // A manual clock has no clock to compare.
@@ -43,7 +48,11 @@ class OnCallTest {
             cluster.local().node(3).kill();
             ManualCluster.eventually()
                     .untilAsserted(() -> assertThat(Command.run(directory, "status"))
-                            .satisfies(status -> assertThat(status.out()).contains("accepting   yes", "only 2 of 3"))
+                            .satisfies(status -> assertThat(status.out())
+                                    .contains(
+                                            "accepting   yes",
+                                            "only 2 of 3",
+                                            "survives    NO further loss now; once all"))
                             .extracting(Command::exitCode, Command::err)
                             .containsExactly(1, "clickledger: not replicated: node 3 is down"));
 

@@ -8,6 +8,7 @@ import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -105,6 +106,24 @@ class MembershipTest {
             cluster.startAll();
 
             assertThat(cluster.node(2).get("/health/ready").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void aNodeThatIsRemovedInGoodOrderIsNotToldToKeepItsDisk() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(directory, NOW, Map.of("shards", "3"))) {
+            cluster.store(
+                    "/v1/clicks",
+                    IntStream.range(0, 100)
+                            .mapToObj(i -> Api.click("c" + i, 1, 1, NOW, 1000))
+                            .toList());
+            nodes("add");
+            LocalNode leaver = cluster.local().node(4);
+
+            nodes("remove", "4", "--no-wait");
+            eventually().until(() -> Files.readString(leaver.logFile()).contains("has handed its click shards over"));
+
+            assertThat(leaver.logFile()).content().doesNotContain("keep this disk");
         }
     }
 

@@ -65,9 +65,10 @@ public final class ImportCommand implements Callable<Integer> {
             try {
                 client.request("GET", "/v1/whoami", null);
             } catch (ApiException unanswered) {
-                // A cluster that is away may come back, but a certificate won't mend itself.
-                if (Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
-                        .anyMatch(SSLException.class::isInstance)) {
+                // A cluster that is away may come back, but a certificate or a URL won't mend itself.
+                if ("https_only".equals(unanswered.code())
+                        || Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
+                                .anyMatch(SSLException.class::isInstance)) {
                     throw unanswered;
                 }
                 output.progress("%s; trying on", String.valueOf(unanswered.getMessage()));

@@ -1,6 +1,8 @@
 package clickledger.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.cli.node.NewCluster;
 import clickledger.client.ApiException;
@@ -13,7 +15,10 @@ import clickledger.core.io.FormatGate;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +36,7 @@ import tools.jackson.databind.JsonNode;
 public record FoundingRecord(Path directory, ClusterDefinition definition) {
     private static final String CONSENTED = "founding";
     private static final String FOUNDED = "founded";
+    private static final String LOCK = ".founding.lock";
     private static final String SPREADING = "not every node has recorded the founding";
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
@@ -113,15 +119,32 @@ public record FoundingRecord(Path directory, ClusterDefinition definition) {
         return Optional.of(SPREADING);
     }
 
-    private void note(String name, List<String> disks) throws IOException {
-        for (Path earlier : List.of(directory.resolve(CONSENTED), directory.resolve(FOUNDED))) {
-            if (Files.exists(earlier) && !Files.readAllLines(earlier).equals(disks)) {
-                throw refusal(earlier + " names other disks than these nodes have");
+    void note(String name, List<String> disks) throws IOException {
+        if (isNoted(name, disks)) {
+            return;
+        }
+        // Two commands may run at once. A file's lock keeps out other processes, but not other threads.
+        synchronized (FoundingRecord.class) {
+            try (FileChannel shared = FileChannel.open(directory.resolve(LOCK), CREATE, WRITE);
+                    FileLock _ = shared.lock()) {
+                if (!isNoted(name, disks)) {
+                    Durable.replace(directory.resolve(name), (String.join("\n", disks) + "\n").getBytes(UTF_8));
+                }
             }
         }
-        if (!Files.exists(directory.resolve(name))) {
-            Durable.replace(directory.resolve(name), (String.join("\n", disks) + "\n").getBytes(UTF_8));
+    }
+
+    private boolean isNoted(String name, List<String> disks) throws IOException {
+        for (Path earlier : List.of(directory.resolve(CONSENTED), directory.resolve(FOUNDED))) {
+            try {
+                if (!Files.readAllLines(earlier).equals(disks)) {
+                    throw refusal(earlier + " names other disks than these nodes have");
+                }
+            } catch (NoSuchFileException _) {
+                // Not noted yet, or just deleted by another command.
+            }
         }
+        return Files.exists(directory.resolve(name));
     }
 
     private static ConfigException refusal(String why) {

@@ -73,6 +73,9 @@ public final class RaftHost implements ReplicaHost {
     /** Shards in which this node may vote, though its disk doesn't show it. Only their leaders can tell. */
     private final Set<ShardId> mayVoteIn = new CopyOnWriteArraySet<>();
 
+    /** Shards whose replica has served here while the node was being emptied. Their other replicas have all that it had. */
+    private final Set<ShardId> handedOver = new CopyOnWriteArraySet<>();
+
     private volatile boolean knowsItsReplicas;
     private boolean closed;
 
@@ -204,6 +207,10 @@ public final class RaftHost implements ReplicaHost {
         return Optional.ofNullable(keepers.get(shard)).map(ReplicaKeeper::member);
     }
 
+    public boolean hasHandedOver(ShardId shard) {
+        return handedOver.contains(shard);
+    }
+
     @Override
     public CompletableFuture<?> handOverLeadership() {
         return Steps.done()
@@ -295,6 +302,9 @@ public final class RaftHost implements ReplicaHost {
                         .flatMap(keeper -> keeper.vitals().stream())
                         .toList());
         keepers.values().forEach(ReplicaKeeper::check);
+        if (services.peers().directory().isDrained()) {
+            reports().stream().filter(ReplicaReport::serving).forEach(report -> handedOver.add(report.shard()));
+        }
     }
 
     private void divideMemory() {

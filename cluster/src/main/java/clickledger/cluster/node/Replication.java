@@ -71,7 +71,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         Futures.orLog(roster.directory()
                 .shutOut()
                 .thenComposeAsync(replication::shutOut, machine.loop())
-                .thenCompose(_ -> machine.loop().blocking(() -> tellHoldings(config, machine.data()))));
+                .thenCompose(_ -> machine.loop().blocking(() -> tellHoldings(config, machine.data(), host))));
         return replication;
     }
 
@@ -90,16 +90,20 @@ public record Replication(Peers peers, Router router, RaftHost host) {
         });
     }
 
-    /** It may no longer write or compare, so it can't know whether the cluster has all this. */
-    private static Done tellHoldings(NodeConfig config, Disk data) throws IOException {
-        for (ShardId shard : config.shardsOn(data).stream()
-                .filter(each -> each.kind() == ShardId.Kind.CLICK)
-                .toList()) {
+    /** It may no longer write or compare, so it can't know whether the cluster has what it has not handed over. */
+    private static Done tellHoldings(NodeConfig config, Disk data, RaftHost host) throws IOException {
+        List<ShardId> unsure = config.shardsOn(data).stream()
+                .filter(shard -> shard.kind() == ShardId.Kind.CLICK && !host.hasHandedOver(shard))
+                .toList();
+        for (ShardId shard : unsure) {
             Holdings.of(data, shard)
                     .ifPresent(held -> LOG.warn(
                             "{}. Nothing is deleted. If another machine was put back while this one was away, keep this disk:"
                                     + " it may hold the only copy of confirmed clicks",
                             held));
+        }
+        if (unsure.isEmpty()) {
+            LOG.info("this node has handed its click shards over");
         }
         return Done.DONE;
     }

@@ -173,7 +173,7 @@ public final class HttpServer implements AutoCloseable {
         if (tls == null) {
             SharedBuffer.serveReadsOf(channel);
         } else {
-            channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), handshakes));
+            channel.pipeline().addLast(new HttpsOnly(), tls.get().newHandler(channel.alloc(), handshakes));
         }
         channel.pipeline().addLast(new HttpResponseEncoder());
         Connection connection = new Connection(channel, seat, dispatcher, pipelines, limits);

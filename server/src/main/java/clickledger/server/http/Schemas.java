@@ -22,14 +22,16 @@ import tools.jackson.databind.PropertyNamingStrategies;
 
 /** Makes JSON Schemas from the records that {@link Json} writes, so that the description can't drift from them. */
 final class Schemas {
+    private static final String DEFINITIONS = "#/components/schemas/";
+    private static final String SUM = "Sum";
     private static final Set<Class<?>> INTEGERS = Set.of(int.class, Integer.class, long.class, Long.class);
     private static final Map<Class<?>, Map<String, Object>> SIMPLE = Map.of(
             String.class, typed("string"),
             boolean.class, typed("boolean"),
             Boolean.class, typed("boolean"),
-            double.class, typed("number"),
-            Double.class, typed("number"),
-            BigInteger.class, object("type", "integer", "description", "Up to 128 bits: not a floating point number."),
+            double.class, object("type", "number", "format", "double"),
+            Double.class, object("type", "number", "format", "double"),
+            BigInteger.class, object("$ref", DEFINITIONS + SUM),
             LocalDate.class, object("type", "string", "format", "date"),
             Instant.class, object("type", "string", "format", "date-time"),
             Id.class, object("type", "string", "pattern", "^[1-9][0-9]*$"));
@@ -40,6 +42,19 @@ final class Schemas {
 
     /** A request may give ids and times as numbers too, so a record that is both read and written has two schemas. */
     private record Use(Class<?> view, boolean inRequest) {}
+
+    /** Generators know no format above int64, and take an unknown one for 32 bits. Its name lets their users map it to more. */
+    Schemas() {
+        definitions.put(
+                SUM,
+                object(
+                        "type",
+                        "integer",
+                        "format",
+                        "int64",
+                        "description",
+                        "A sum of money. It has up to 128 bits: if yours can pass 2^63, map this schema to a big integer."));
+    }
 
     /** A JSON object from alternating names and values, in that order. */
     static Map<String, Object> object(Object... namesAndValues) {
@@ -85,7 +100,7 @@ final class Schemas {
         if (!plain.isRecord()) {
             throw new IllegalArgumentException("an API record can't hold a " + plain.getName());
         }
-        return object("$ref", "#/components/schemas/" + define(new Use(plain, inRequest)));
+        return object("$ref", DEFINITIONS + define(new Use(plain, inRequest)));
     }
 
     private String define(Use use) {

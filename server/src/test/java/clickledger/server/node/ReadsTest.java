@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,22 @@ class ReadsTest {
     private final FakeCluster cluster = new FakeCluster();
     private final TestClient client = cluster.client();
     private final Described described = Described.by(client);
+
+    @Test
+    void noGeneratorTakesANumberOfAnAnswerFor32Bits() {
+        JsonNode schemas = described.document().at("/components/schemas");
+
+        assertThat(withAllBelow(schemas))
+                .filteredOn(schema -> schema.path("type").stringValue("").matches("integer|number"))
+                .hasSizeGreaterThan(100)
+                .allSatisfy(schema ->
+                        assertThat(schema.path("format").stringValue("")).isIn("int64", "double"));
+        assertThat(schemas.findValuesAsString("$ref")).contains("#/components/schemas/Sum");
+    }
+
+    private static Stream<JsonNode> withAllBelow(JsonNode node) {
+        return Stream.concat(Stream.of(node), node.valueStream().flatMap(ReadsTest::withAllBelow));
+    }
 
     @Test
     void theDescriptionHasEveryFieldOfAVerdictAndANumberForALimit() {

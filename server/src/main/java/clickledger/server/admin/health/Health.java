@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The operator's view of the cluster, as one node sees it. What is out of reach is null.
  *
  * @param measuredAt real time, by which the differences between two answers' totals become rates
- * @param survives in words, what may be destroyed once all replicas serve
+ * @param survives in words, what may be destroyed now, and once all replicas serve
  * @param growth in words, how the click shards are growing, or that they should
  */
 public record Health(
@@ -195,17 +195,22 @@ public record Health(
     }
 
     private static @Nullable String survives(Survey.Progress progress) {
-        List<List<Integer>> groups = progress.shardMap().allShards().stream()
-                .map(shard -> ShardView.of(shard, progress.nodes()).voters())
+        List<ShardView> shards = progress.shardMap().allShards().stream()
+                .map(shard -> ShardView.of(shard, progress.nodes()))
                 .toList();
-        return groups.stream().anyMatch(List::isEmpty)
-                ? null
-                : Tolerance.of(
-                                groups,
-                                progress.nodes().stream()
-                                        .map(Peers.NodeView::member)
-                                        .toList())
-                        .inWords();
+        List<List<Integer>> groups = shards.stream().map(ShardView::voters).toList();
+        if (groups.stream().anyMatch(List::isEmpty)) {
+            return null;
+        }
+        Tolerance whole = Tolerance.of(
+                groups, progress.nodes().stream().map(Peers.NodeView::member).toList());
+        if (shards.stream()
+                .allMatch(shard -> shard.servingVoters() == shard.voters().size())) {
+            return whole.inWords();
+        }
+        int spare = shards.stream().mapToInt(ShardView::spareVoters).min().orElseThrow();
+        return (spare > 0 ? "the loss of " + spare + " more now" : "NO further loss now")
+                + "; once all replicas serve, " + whole.inWords();
     }
 
     private static ClickShard clickShard(ShardId shard, Survey survey) {

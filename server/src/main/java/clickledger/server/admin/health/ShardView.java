@@ -60,6 +60,11 @@ public record ShardView(
                 .toList();
     }
 
+    /** How many more may stop before it lacks a majority. */
+    int spareVoters() {
+        return servingVoters() - (voters.size() / 2 + 1);
+    }
+
     public int servingVoters() {
         return (int) voters.stream().filter(serving::contains).count();
     }
