@@ -39,7 +39,7 @@ public final class CarriedRows {
     }
 
     /** Empty if there are no rows. */
-    Optional<File> write(Database database, boolean withSources) {
+    Optional<File> write(Database database) {
         if (!parts.isWhole()) {
             throw new IllegalStateException(
                     "the disk has no room for the old " + kind.label() + " that the period needs");
@@ -50,7 +50,7 @@ public final class CarriedRows {
         }
         database.set("parts", Database.parquet(files));
         boolean withBackfill = kind == Kind.ATTEMPTS && database.number("SELECT count(backfill) FROM ${parts}") > 0;
-        database.set("columns", kind.carriedColumns(withSources, withBackfill));
+        database.set("columns", kind.carriedColumns(true, withBackfill));
         try (Scratch sorted = new Scratch(sortingFolder)) {
             List<Path> ranges = sort(
                     database,

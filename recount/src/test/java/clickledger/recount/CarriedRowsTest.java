@@ -31,7 +31,7 @@ class CarriedRowsTest {
                 carried.add(roomy);
             }
 
-            CarriedRows.File file = carried.write(cramped, true).orElseThrow();
+            CarriedRows.File file = carried.write(cramped).orElseThrow();
 
             assertThat(file.rows()).isEqualTo(ROWS);
             roomy.set("written", Database.parquet(List.of(file.path())));

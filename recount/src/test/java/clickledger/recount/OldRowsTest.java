@@ -250,7 +250,7 @@ class OldRowsTest {
     private Outcome recount(Limits limits) {
         try (PeriodRecount recount = finished(limits)) {
             Map<Kind, Long> carried = new EnumMap<>(Kind.class);
-            recount.writeCarriedRows(true).forEach(file -> carried.put(file.kind(), file.rows()));
+            recount.writeCarriedRows().forEach(file -> carried.put(file.kind(), file.rows()));
             return new Outcome(
                     recount.priorPeriods().voided(),
                     recount.counts(),

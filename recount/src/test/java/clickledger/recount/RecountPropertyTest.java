@@ -250,7 +250,7 @@ class RecountPropertyTest {
             assertFindings(recount, model, period);
             assertBills(recount, model.windows(period), borders);
             exported.addAll(recount.filesRead().keySet());
-            for (CarriedRows.File file : recount.writeCarriedRows(true)) {
+            for (CarriedRows.File file : recount.writeCarriedRows()) {
                 String name = file.kind().label() + "-carried.parquet";
                 Files.copy(file.path(), folder.resolve(name));
                 carried.put(file.kind(), new SegmentFiles.File(name, file.sha256()));

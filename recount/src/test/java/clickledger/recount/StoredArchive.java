@@ -31,8 +31,7 @@ final class StoredArchive {
                                 store,
                                 ShardId.click(0),
                                 new Rows(segments.size(), first, log.subList(first, end)),
-                                null,
-                                true);
+                                null);
                 RowsDigest digest = new ParquetArchive().digest(store, written);
                 segments.add(new SegmentFiles(
                         written.number(),

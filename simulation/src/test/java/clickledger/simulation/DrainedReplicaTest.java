@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
@@ -39,14 +40,14 @@ class DrainedReplicaTest {
 
     @Test
     void aWitnessLosesNoClickBeforeAnUpgradeIsFinished() {
-        new ForkSchedule(1, 1).drainTheWitness();
+        new ForkSchedule(1, FormatVersion.OLDEST_WRITTEN).drainTheWitness();
     }
 
     /** About one schedule in twenty ends the losing history with a void. */
     @Test
     void norAVoid() {
         Runs.all(LongStream.rangeClosed(2, 200).boxed().toList(), seed -> "seed " + seed, seed -> {
-            new ForkSchedule(seed, 1).drainTheWitness();
+            new ForkSchedule(seed, FormatVersion.OLDEST_WRITTEN).drainTheWitness();
             return seed;
         });
     }

@@ -7,45 +7,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.Growth;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.SeedFile;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
-import clickledger.core.replica.Replica;
-import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fence is never undone, so it comes only once the child is sure to open. */
 class FenceTest {
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSeedThatNoLogEntryHoldsOpensTheChild(boolean upgradeIsFinished) {
-        HandOverScript script =
-                new HandOverScript(real -> EntryLimit.SMALLEST.apply(upgradeIsFinished ? real : amidUpgrade(real)));
+    @Test
+    void aSeedThatNoLogEntryHoldsOpensTheChild() {
+        HandOverScript script = new HandOverScript(EntryLimit.SMALLEST::apply);
         script.sendVoid(script.send(script.moving()));
         script.churnParentsFiles();
 
         Object open = script.growUpTo(CHILD, HandOver.Open.class).awaitRequest();
 
         assertThat(Wire.encode(open)).hasSizeGreaterThan(EntryLimit.SMALLEST.maxBytes());
-        script.end();
-    }
-
-    @Test
-    void untilTheUpgradeIsFinishedASmallSeedGoesByTheLog() {
-        HandOverScript script = new HandOverScript(FenceTest::amidUpgrade);
-        script.send(script.moving());
-
-        script.grow();
-
-        assertThat(script.world.nodes()).allMatch(node -> seedsOn(node).isEmpty());
         script.end();
     }
 
@@ -140,16 +121,6 @@ class FenceTest {
         script.slowToCopy.clear();
         script.await("it serves", script.world.group(CHILD).on(late.id())::serving);
         script.end();
-    }
-
-    private static Replica.Factory amidUpgrade(Replica.Factory real) {
-        return (context, checkpoint) -> real.open(
-                Interposer.wrap(
-                        ReplicaContext.class,
-                        context,
-                        "allows",
-                        (gate, allows) -> gate != FormatGate.SEED_FILE && (boolean) allows.apply(gate)),
-                checkpoint);
     }
 
     private static void assertNoFence(HandOverScript script, String reason) {

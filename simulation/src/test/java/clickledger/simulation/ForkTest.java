@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import java.io.IOException;
@@ -32,7 +33,8 @@ class ForkTest {
 
     @Test
     void alsoBeforeAnUpgradeIsFinished() {
-        LongStream.rangeClosed(6, 8).forEach(seed -> new ForkSchedule(seed, 2).putBackMachine());
+        LongStream.rangeClosed(6, 8)
+                .forEach(seed -> new ForkSchedule(seed, FormatVersion.OLDEST_WRITTEN).putBackMachine());
     }
 
     @Test

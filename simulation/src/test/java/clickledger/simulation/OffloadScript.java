@@ -7,7 +7,6 @@ import clickledger.cluster.blob.FolderBlobStore;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.members.Roster;
 import clickledger.cluster.offload.Offloader;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
@@ -66,16 +65,6 @@ final class OffloadScript implements Buckets {
 
     OffloadScript(long seed, Setup setup) {
         this(seed, setup, UnaryOperator.identity());
-    }
-
-    /** A cluster whose upgrade from that version is unfinished. */
-    static OffloadScript ofFormat(int version, Setup setup) {
-        Roster newest = World.founding(setup.spec(), setup.nodes());
-        Roster founding =
-                new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), version, null);
-        OffloadScript script = new OffloadScript(0, setup, replicas -> Product.withRoster(replicas, founding));
-        script.world.beginWithFormat(version);
-        return script;
     }
 
     private OffloadScript(long seed, Setup setup, UnaryOperator<Replica.Factory> replicas) {

@@ -3,7 +3,6 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.io.FormatVersion;
@@ -22,7 +21,6 @@ import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** One seed's run of the real replicas, in which machines reboot while few others are up. Every invariant holds throughout. */
@@ -306,36 +304,6 @@ final class PutBackSchedule {
         demandRefusal();
         witnesses.forEach(Node::trust);
         behind.forEach(Node::trust);
-        demandService();
-    }
-
-    /** The others say that they run 0.3.0. Their leader proves it and stays; with no leader, a survey does. */
-    void rebootBesideTheEarlierRelease() {
-        world.onStart((node, _, transport, _) -> {
-            if (!node.equals(rebooted)) {
-                transport.serve(
-                        ReleaseReport.Read.class,
-                        (_, _) -> CompletableFuture.completedFuture(new ReleaseReport("0.3.0", 2, 2)));
-            }
-        });
-        Group group = world.group(ShardId.click(0));
-        world.nodes().forEach(Node::kill);
-        rebooted.cutPower();
-        witnesses.forEach(Node::start);
-        behind.forEach(Node::start);
-        write();
-        Member leader = group.leaders().getFirst();
-        long term = leader.term().orElseThrow();
-        rebooted.start();
-        await(group.on(rebooted.id())::serving);
-        assertThat(leader.term()).contains(term);
-
-        world.nodes().forEach(Node::kill);
-        rebooted.cutPower();
-        witnesses.forEach(one -> behind.forEach(other -> world.network().cut(one.id(), other.id())));
-        world.nodes().forEach(Node::start);
-        await(() -> !group.leaders().isEmpty());
-        world.network().heal();
         demandService();
     }
 

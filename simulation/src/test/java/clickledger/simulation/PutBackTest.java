@@ -3,7 +3,6 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.io.FormatVersion;
 import clickledger.simulation.world.Violation;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -72,13 +71,6 @@ class PutBackTest {
         run(nodes, PutBackSchedule::undoAMoveBesideNewMachines);
     }
 
-    /** No marks are passed on then. So it is too if the voters change before they have been. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void aMoveCanBeUndoneBesideNewMachinesBeforeAnUpgradeIsFinished(int nodes) {
-        run(nodes, 3, PutBackSchedule::undoAMoveBesideNewMachines);
-    }
-
     @Test
     void aNodeThatMissedAMoveMakesNoQuorumOfTheOldDiskAndOneThatKnows() {
         run(5, PutBackSchedule::undoAMoveBehindAGoBetween);
@@ -109,26 +101,16 @@ class PutBackTest {
         run(3, PutBackSchedule::cutAllPowerAndReplaceOne);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void nodesOfTheEarlierReleaseProveALogToo(int nodes) {
-        LongStream.rangeClosed(1, 4)
-                .forEach(seed -> new PutBackSchedule(seed, nodes, 2).rebootBesideTheEarlierRelease());
-    }
-
     @Test
     void oneFastClockPutsNoTermAheadOfTheTime() {
         run(3, PutBackSchedule::electWithAFastClock);
     }
 
     private static void run(int nodes, Consumer<PutBackSchedule> story) {
-        run(nodes, FormatVersion.newest(), story);
-    }
 
-    private static void run(int nodes, int formatVersion, Consumer<PutBackSchedule> story) {
         Runs.all(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(), seed -> "seed " + seed, seed -> {
-                    story.accept(new PutBackSchedule(seed, nodes, formatVersion));
+                    story.accept(new PutBackSchedule(seed, nodes));
                     return seed;
                 });
     }

@@ -18,7 +18,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
-import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -189,18 +188,6 @@ class StoringReplicaTest {
         world.scheduler().runFor(MINUTE_MS);
 
         assertThat(world.nodes()).allMatch(each -> each.report().damagedFiles().contains("click-0/late"));
-    }
-
-    @Test
-    void allComputeUntilAnUpgradeIsFinished() {
-        Setup setup = Setup.small(16, false, 200);
-        world = new World(new Scheduler(0), setup.spec(), 3, Product.compared(Product.replicas()));
-        world.beginWithFormat(2);
-        new Inspector(world).ask(CLICKS, new SaveCheckpoint());
-        world.scheduler().runFor(MINUTE_MS);
-
-        assertThat(leader().disk().checkpoint()).isNotNull();
-        assertThat(world.storingSteps()).isEmpty();
     }
 
     @Test

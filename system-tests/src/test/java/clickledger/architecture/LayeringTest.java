@@ -157,7 +157,7 @@ class LayeringTest {
                 .resideOutsideOfPackages("clickledger.simulation..", "clickledger.testkit..")
                 .and()
                 .haveNameNotMatching(
-                        ".*\\.(Header|ReplicaContext|InstanceContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|FormatOneFence"
+                        ".*\\.(Header|ReplicaContext|InstanceContext|Directory|ClusterDefinition|Roster(Change|Copy|Keeper)?|OldFormatFence"
                                 + "|Upgrade(Routes)?|NodeRoutes|OfflineReplica)(\\$.*)?")
                 .should()
                 .accessTargetWhere(describe(

@@ -2,7 +2,6 @@ package clickledger.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.FormatVersion;
 import clickledger.faults.clients.Patience;
 import clickledger.faults.rig.Scenario;
@@ -15,30 +14,26 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** Moves a cluster between each earlier release that serves beside it and this build, while the recording clients run. */
+/** Moves a cluster between the last release and this build, while the recording clients run. */
 @Tag("faults")
 @StartsFirst
 @Execution(ExecutionMode.CONCURRENT)
 class RollingUpgradeTest {
 
+    private static final Release LAST = Release.V0_4_1;
     private static final String NEW = "format version " + FormatVersion.newest();
 
-    @ParameterizedTest
-    @EnumSource
-    void anUpgradedClusterDoublesItsClickShardsThroughCrashesAndACut(Release last) throws Exception {
-        new Scenario("upgrade-and-grow-" + last.number, 905)
-                .createdBy(last.built())
+    @Test
+    void anUpgradedClusterDoublesItsClickShardsThroughCrashesAndACut() throws Exception {
+        new Scenario("upgrade-and-grow-" + LAST.number, 905)
+                .createdBy(LAST.built())
                 .check(trial -> {
                     for (int node : trial.machines.all()) {
                         restartOn(trial, node, null);
-                    }
-                    if (!FormatGate.HAND_OVER.isOpenAt(last.formatVersion)) {
-                        assertThat(cli(trial, "nodes shards 6").err()).contains("upgrade finish");
                     }
                     cli(trial, "upgrade finish").succeeded();
                     cli(trial, "nodes shards 6 --no-wait").succeeded();
@@ -60,23 +55,13 @@ class RollingUpgradeTest {
                 });
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void nodesGoForwardAndBackOneAtATime(Release last) throws Exception {
-        new Scenario("upgrade-and-back-" + last.number, 901)
-                .createdBy(last.built())
+    @Test
+    void nodesGoForwardAndBackOneAtATime() throws Exception {
+        new Scenario("upgrade-and-back-" + LAST.number, 901)
+                .createdBy(LAST.built())
                 .check(trial -> {
                     restartOn(trial, 1, null);
-                    assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + last.number);
-                    if (!FormatGate.EXPIRING_TOKENS.isOpenAt(last.formatVersion)) {
-                        for (int node : List.of(1, 2)) {
-                            String create = "token create visitor --role finance --expires 1d --url "
-                                    + trial.machines.node(node).url();
-                            Patience.until(
-                                    "a token that would expire is refused",
-                                    () -> cli(trial, create).err().contains("until the upgrade is finished"));
-                        }
-                    }
+                    assertThat(cli(trial, "upgrade finish").err()).contains("node 2 still runs release " + LAST.number);
                     restartOn(trial, 2, null);
                     trial.clients.awaitSealed(trial.cut());
                     restartOn(trial, 3, null);
@@ -89,50 +74,48 @@ class RollingUpgradeTest {
                             .succeeded();
                     cli(trial, "token create edge --role ingest").succeeded();
 
-                    restartOn(trial, 1, last);
+                    restartOn(trial, 1, LAST);
                     assertThat(cli(trial, "upgrade status").out())
-                            .contains("format version " + last.formatVersion, "some nodes");
+                            .contains("format version " + LAST.formatVersion, "some nodes");
                     trial.machines.kill(2);
                     trial.expectService(1, 3);
                     assertThat(cli(trial, "upgrade finish").exitCode()).isNotZero();
-                    trial.machines.install(2, last);
+                    trial.machines.install(2, LAST);
                     trial.recover(2);
-                    restartOn(trial, 3, last);
+                    restartOn(trial, 3, LAST);
 
                     String dir = "--dir=" + trial.scratch("");
-                    assertThat(last.run(List.of("token", "list", dir)))
-                            .contains("books", "edge")
-                            .doesNotContain("visitor");
-                    last.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
+                    assertThat(LAST.run(List.of("token", "list", dir))).contains("books", "edge");
+                    LAST.run(List.of("backup", "--out=" + trial.scratch("backup"), dir));
                     assertAllWasUnderstood(trial);
                 });
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void afterTheFinishNoNodeGoesBack(Release last) throws Exception {
-        new Scenario("upgrade-for-good-" + last.number, 902)
-                .createdBy(last.built())
+    @Test
+    void afterTheFinishNoNodeGoesBack() throws Exception {
+        new Scenario("upgrade-for-good-" + LAST.number, 902)
+                .createdBy(LAST.built())
                 .check(trial -> {
                     restartOn(trial, 1, null);
-                    restartOn(trial, 1, last);
+                    restartOn(trial, 1, LAST);
                     for (int node : trial.machines.all()) {
                         restartOn(trial, node, null);
                     }
 
                     assertThat(cli(trial, "upgrade finish").out()).contains(NEW);
                     assertThat(cli(trial, "upgrade finish").out()).contains(NEW, "no upgrade");
-                    Patience.until(
-                            "what waited for the finish works",
-                            () -> trial.endpoint(1)
-                                    .get("/v1/verdicts?click_id=none")
-                                    .path("standing_voids")
-                                    .isNumber());
+                    for (int node : trial.machines.all()) {
+                        assertThat(trial.endpoint(node)
+                                        .get("/v1/upgrade")
+                                        .required("format_version")
+                                        .asInt())
+                                .isEqualTo(FormatVersion.newest());
+                    }
                     trial.expectService(trial.machines.all());
                     assertAllWasUnderstood(trial);
 
                     trial.machines.stop(1);
-                    trial.machines.install(1, last);
+                    trial.machines.install(1, LAST);
                     trial.machines.start(1);
                     Patience.until(
                             "the last release has left",

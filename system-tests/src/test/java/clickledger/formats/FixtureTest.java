@@ -79,7 +79,7 @@ class FixtureTest {
     void itsShardHandsIdsOverAndItsBackupsGoOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
-            clickledger("upgrade finish --dir", folder).succeeded();
+
             clickledger("nodes shards 3 --dir", folder).succeeded();
             cluster.setClock(NOW.plusSeconds(1));
             clickledger("backup --dir", folder, "--out", folder.resolve("backup"))
@@ -254,7 +254,7 @@ class FixtureTest {
             clickledger("status --wait --dir", folder).succeeded();
             eventually()
                     .untilAsserted(() -> assertThat(row(cluster.node(1).read("/v1/upgrade"), "format_version", "state"))
-                            .isEqualTo("2 ready"));
+                            .isEqualTo("4 ready"));
 
             assertThat(duplicates(cluster, "first", 300)).isEqualTo(300);
             assertThat(duplicates(cluster, "after", 100)).isEqualTo(100);

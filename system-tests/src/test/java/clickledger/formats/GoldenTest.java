@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GoldenTest {
     /** The newest version that a release has shipped. Its file, and those before it, never change. */
     private static final int RELEASED = 4;
+
+    /** Messages that were stored nowhere, and that no release which serves beside this one sends. */
+    private static final Set<String> RETIRED = Set.of("click.store-attempts");
 
     private static final Path GOLDEN = Path.of("src/test/resources/formats");
 
@@ -59,9 +64,17 @@ class GoldenTest {
         if (Boolean.getBoolean("golden.write") && version > RELEASED) {
             Files.write(file, lines);
         }
-        assertThat(file)
-                .as("see docs/internals/formats.md for how to change a format")
-                .hasContent(String.join("\n", lines));
+        assertThat(lines)
+                .as("%s; see docs/internals/formats.md for how to change a format", file)
+                .containsExactlyElementsOf(withoutRetired(file));
+    }
+
+    private static List<String> withoutRetired(Path golden) throws IOException {
+        return Files.readAllLines(golden).stream()
+                .gather(Gatherers.windowFixed(2))
+                .filter(record -> !RETIRED.contains(record.getFirst().split(" ", 2)[0]))
+                .flatMap(List::stream)
+                .toList();
     }
 
     @Test

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes well-formed files. Whenever {@code errs} says so, the first attempt in them costs a micro too much. */
 public record MiswritingArchive(ArchiveFormat real, BooleanSupplier errs) implements ArchiveFormat {
     @Override
-    public ArchivedSegment write(
-            FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
-        return real.write(store, shard, errs.getAsBoolean() ? new WrongRows(segment) : segment, listed, newest);
+    public ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed) {
+        return real.write(store, shard, errs.getAsBoolean() ? new WrongRows(segment) : segment, listed);
     }
 
     @Override

@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 final class Extras {
     private Extras() {}
 
-    /** A node of the last release lacks the route, and one of this release refuses it until the upgrade is finished. */
+    /** Nothing if the period is not in the state that the read needs. */
     static Optional<JsonNode> read(ClickLedgerClient client, QueryString query, Output output) {
         try {
             return Optional.of(client.get(query.text()));

@@ -3,13 +3,11 @@ package clickledger.cli.files;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -18,9 +16,6 @@ import tools.jackson.databind.JsonNode;
 /** Finds the clicks that voids would name. Rows that wait share a request, and one that it leaves unread is asked for alone. */
 final class ClickNames {
     private static final int ROWS_A_REQUEST = 200;
-
-    /** How a node answers a lookup that needs an upgrade to be finished. */
-    private static final Set<Integer> BEFORE_THE_UPGRADE = Set.of(400, 404, 409);
 
     /** Two clicks fit a row equally, so its void would be rejected. */
     static final class Tie extends RuntimeException {
@@ -36,12 +31,10 @@ final class ClickNames {
 
     private final ClickLedgerClient client;
     private final VoidListings threads;
-    private final Instant now;
 
-    ClickNames(ClickLedgerClient client, VoidListings threads, Instant now) {
+    ClickNames(ClickLedgerClient client, VoidListings threads) {
         this.client = client;
         this.threads = threads;
-        this.now = now;
     }
 
     /** Empty if it names none that it can reach. It fails with {@link Tie} if it names two. */
@@ -60,8 +53,7 @@ final class ClickNames {
         try {
             readTogether(batch);
         } catch (ApiException _) {
-            // An id is malformed, the search took too long, or the upgrade is not finished. Alone, each row meets only
-            // its own trouble.
+            // An id is malformed, or the search took too long. Alone, each row meets only its own trouble.
             batch.forEach(this::readAlone);
         } catch (RuntimeException failure) {
             batch.forEach(asked -> asked.answer().completeExceptionally(failure));
@@ -112,14 +104,7 @@ final class ClickNames {
     }
 
     private Optional<NamedClick> findAlone(Verdict row) {
-        try {
-            // Only a tie leaves a request's one name unread.
-            return lookUp(List.of(row)).values().stream().findAny().orElseThrow(Tie::new);
-        } catch (ApiException failure) {
-            if (!BEFORE_THE_UPGRADE.contains(failure.status())) {
-                throw failure;
-            }
-            return NamedClick.inReach(client, row, now);
-        }
+        // Only a tie leaves a request's one name unread.
+        return lookUp(List.of(row)).values().stream().findAny().orElseThrow(Tie::new);
     }
 }

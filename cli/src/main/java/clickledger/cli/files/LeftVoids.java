@@ -66,7 +66,6 @@ final class LeftVoids implements Closeable {
     private long checked;
     private long ofRules;
     private long unlisted;
-    private boolean isUntold;
 
     /** @param accepted whether senders' voids may be left */
     LeftVoids(boolean accepted, VoidListings listings) throws IOException {
@@ -122,10 +121,6 @@ final class LeftVoids implements Closeable {
             throw new IOException(
                     unlisted + " voids that the cluster can't list still stand or wait on these click ids");
         }
-        if (isUntold) {
-            throw new IOException("the cluster can't tell whether a void is left until its upgrade is finished;"
-                    + " send this again after clickledger upgrade finish");
-        }
     }
 
     @Override
@@ -146,11 +141,7 @@ final class LeftVoids implements Closeable {
         if (++checked % ROWS_AT_ONCE == 0) {
             output.progress("checked %,d rows for voids that are left", checked);
         }
-        Long more = listed.unlisted();
-        if (more == null) {
-            isUntold = true;
-            return;
-        }
+        long more = listed.unlisted();
         List<ListedVoids.Listed> live = listed.voids().stream()
                 .filter(ListedVoids.Listed::standsOrWaits)
                 .toList();

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
  * The voids on one click id, as the cluster reports them at one moment.
  *
  * @param voids those that took effect or waited, so no repeats and no rejected ones
- * @param unlisted how many more stand or wait; null while the cluster can't tell, which is until its upgrade is finished
+ * @param unlisted how many more stand or wait
  * @param isFull whether later verdicts may be missing from the list, withdrawn voids too
  * @param listsRepeats whether {@link #sendersOf} knows all who sent a void
  */
@@ -22,7 +22,7 @@ record ListedVoids(
         String clickId,
         List<Listed> voids,
         List<Listed> withRepeats,
-        @Nullable Long unlisted,
+        long unlisted,
         boolean isFull,
         boolean listsRepeats) {
     private static final int MAX_LISTED = 200;
@@ -91,20 +91,16 @@ record ListedVoids(
     static ListedVoids of(JsonNode answer) {
         JsonNode verdicts = answer.required("verdicts");
         List<Listed> voids = withStatus(verdicts, "accepted", "pending");
-        Long unlisted = answer.hasNonNull("standing_voids")
-                ? answer.required("standing_voids").longValue()
-                        + answer.required("waiting_voids").longValue()
-                        - voids.stream().filter(Listed::standsOrWaits).count()
-                : null;
+        long unlisted = answer.required("standing_voids").longValue()
+                + answer.required("waiting_voids").longValue()
+                - voids.stream().filter(Listed::standsOrWaits).count();
         return new ListedVoids(
                 answer.required("click_id").asString(),
                 voids,
                 withStatus(verdicts, "accepted", "pending", "duplicate"),
                 unlisted,
                 verdicts.size() >= MAX_LISTED,
-                answer.hasNonNull("lists_repeats")
-                        ? answer.required("lists_repeats").booleanValue()
-                        : verdicts.size() < MAX_WITH_REPEATS);
+                answer.required("lists_repeats").booleanValue());
     }
 
     /** The tokens that have given this void, or repeated it. */
@@ -117,11 +113,11 @@ record ListedVoids(
     }
 
     boolean mayLackSome() {
-        return isFull || (unlisted != null && unlisted > 0);
+        return isFull || unlisted > 0;
     }
 
     boolean mayLackLiveOnes() {
-        return unlisted == null ? isFull : unlisted > 0;
+        return unlisted > 0;
     }
 
     private static List<Listed> withStatus(JsonNode verdicts, String... statuses) {

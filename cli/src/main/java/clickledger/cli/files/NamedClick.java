@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
-import clickledger.core.model.ClickRules;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,17 +26,6 @@ record NamedClick(Instant eventTime, boolean isVoid, long costMicros, String bil
      */
     static @Nullable NamedClick find(ClickLedgerClient client, Verdict row) {
         return storyOf(client, row).map(NamedClick::ofStory).orElse(null);
-    }
-
-    /** The same, if a void can reach it at this time. */
-    static Optional<NamedClick> inReach(ClickLedgerClient client, Verdict row, Instant now) {
-        return storyOf(client, row)
-                .filter(story ->
-                        row.eventTime() != null || hasAttemptSince(story, now.minusMillis(ClickRules.HORIZON_MS)))
-                .map(NamedClick::ofStory)
-                .filter(click -> !click.eventTime()
-                        .plusMillis(ClickRules.VERDICT_REACH_MS)
-                        .isBefore(now));
     }
 
     static NamedClick ofLookup(JsonNode click) {
@@ -92,16 +79,6 @@ record NamedClick(Instant eventTime, boolean isVoid, long costMicros, String bil
                 costMicros,
                 click.required("billing_period").asString(),
                 verdictIds.map(JsonNode::asString).toList());
-    }
-
-    private static boolean hasAttemptSince(JsonNode story, Instant time) {
-        return story.required("attempts")
-                .valueStream()
-                .filter(attempt -> Set.of("accepted", "duplicate")
-                        .contains(attempt.required("status").asString()))
-                .anyMatch(attempt -> !Instant.parse(
-                                attempt.required("received_at").asString())
-                        .isBefore(time));
     }
 
     /** The attempt that is the story's click. */

@@ -25,8 +25,8 @@ final class VoidListings implements AutoCloseable {
     private static final int REQUESTS_AT_ONCE = 4;
     private static final int ROWS_AT_ONCE = 16;
 
-    /** One of the ids is malformed, the node is of 0.3.0, the upgrade is not finished, or a proxy takes no such body. */
-    private static final Set<Integer> READ_SINGLY = Set.of(400, 404, 409, 413);
+    /** One of the ids is malformed, or a proxy takes no such body. */
+    private static final Set<Integer> READ_SINGLY = Set.of(400, 413);
 
     /** As long as the client tries a write, so that a file rides out the same outages as its verdicts would. */
     private static final long PATIENCE_NS = TimeUnit.MINUTES.toNanos(10);

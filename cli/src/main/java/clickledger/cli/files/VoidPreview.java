@@ -13,7 +13,6 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -79,8 +78,7 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
         if (!status.hasNonNull("now")) {
             throw new IOException("the cluster can't tell its time, on which a void's reach depends; try again");
         }
-        names = new ClickNames(
-                client, listings, Instant.parse(status.required("now").asString()));
+        names = new ClickNames(client, listings);
     }
 
     @Override

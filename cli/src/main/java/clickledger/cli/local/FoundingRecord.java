@@ -11,7 +11,6 @@ import clickledger.client.ClientOptions;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.net.Certificates;
-import clickledger.core.io.FormatGate;
 import clickledger.storage.disk.Durable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,9 +45,8 @@ public record FoundingRecord(Path directory, ClusterDefinition definition) {
         Files.deleteIfExists(directory.resolve(FOUNDED));
     }
 
-    /** An earlier release's cluster was founded by its nodes alone, and its folder has no note of that. */
     public boolean mayFound() {
-        return definition.allows(FormatGate.FOUNDING_BY_COMMAND) && !Files.exists(directory.resolve(FOUNDED));
+        return definition.isFoundedByCommand() && !Files.exists(directory.resolve(FOUNDED));
     }
 
     /**

@@ -188,8 +188,7 @@ public final class CertificatesCommand {
         for (Node node : nodes) {
             String name = "node " + node.id() + " ";
             if (node.trusts().isEmpty()) {
-                throw new ConfigException(
-                        name + "doesn't say whom it trusts; start or remove it, and finish any upgrade");
+                throw new ConfigException(name + "doesn't say whom it trusts; start or remove it");
             }
             if (node.refusal() != null) {
                 throw new ConfigException(name + "keeps its old certificates: " + node.refusal());

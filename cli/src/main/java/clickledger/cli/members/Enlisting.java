@@ -105,7 +105,6 @@ final class Enlisting {
         }
     }
 
-    /** A single node goes by the route that the last release has too. */
     private JsonNode register(List<Map<String, Object>> nodes, int afterId, @Nullable Integer shards) {
         boolean isSingle = nodes.size() == 1 && shards == null;
         Map<String, Object> request = new HashMap<>(isSingle ? nodes.getFirst() : Map.of("nodes", nodes));

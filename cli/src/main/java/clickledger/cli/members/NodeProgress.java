@@ -123,7 +123,6 @@ final class NodeProgress {
                 .toList();
     }
 
-    /** A node of the last release tells nothing of it. */
     private static Optional<String> growth(JsonNode nodes) {
         int present = nodes.path("click_shards").asInt(0);
         int wanted = nodes.path("wanted_click_shards").asInt(0);

@@ -137,7 +137,6 @@ record StatusPrinter(
         }
     }
 
-    /** A node of 0.3.0 tells none. */
     private static String duties(JsonNode shard) {
         return Stream.of("computing", "warming", "storing")
                 .filter(duty -> !shard.path(duty).isEmpty())

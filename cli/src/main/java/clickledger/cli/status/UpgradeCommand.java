@@ -30,12 +30,9 @@ public final class UpgradeCommand {
 
     static String summary(JsonNode upgrade) {
         String format = "the cluster writes format version " + upgrade.get("format_version");
-        // A cluster from before 0.3.0 is raised to that release's version at its first start.
-        String limit = upgrade.path("format_version").asInt(0) == 2 ? " (to 0.3.0, but to no earlier release)" : "";
         return switch (upgrade.get("state").stringValue()) {
-            case "rolling" -> format + "; some nodes run a release with newer formats, and can still go back" + limit;
-            case "ready" ->
-                format + "; all nodes speak a newer one, and can go back until: clickledger upgrade finish" + limit;
+            case "rolling" -> format + "; some nodes run a release with newer formats, and can still go back";
+            case "ready" -> format + "; all nodes speak a newer one, and can go back until: clickledger upgrade finish";
             default -> format + "; no upgrade is under way";
         };
     }

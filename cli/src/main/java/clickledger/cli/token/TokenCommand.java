@@ -7,7 +7,6 @@ import clickledger.cli.node.AdminFolder;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.ClusterDefinition;
-import clickledger.cluster.config.ConfigException;
 import clickledger.core.tokens.Role;
 import clickledger.server.admin.auth.ReplacedAdmins;
 import clickledger.server.admin.auth.TokenRoutes;
@@ -62,7 +61,8 @@ public final class TokenCommand {
             request.put("expires_at", timeOf(expires));
         }
         try (ClickLedgerClient client = cluster.client().open()) {
-            JsonNode created = expires == null ? client.post("/v1/tokens", request) : createExpiring(client, request);
+            JsonNode created =
+                    expires == null ? client.post("/v1/tokens", request) : client.post("/v1/expiring-tokens", request);
             output.report(created, _ -> output.line("%s", created.get("token").stringValue()));
             warnOfUnreached(created, output);
         }
@@ -145,15 +145,6 @@ public final class TokenCommand {
                     directory.resolve(ClusterDefinition.FILE), directory.resolve(ReplacedAdmins.FILE));
         }
         output.progress("A node takes the new token once it is restarted. See docs/runbooks.md#a-lost-admin-token");
-    }
-
-    private static JsonNode createExpiring(ClickLedgerClient client, Map<String, String> request) {
-        try {
-            return client.post("/v1/expiring-tokens", request);
-        } catch (ApiException e) {
-            // A node of release 0.3.0 has no such route.
-            throw e.status() == 404 ? new ConfigException(TokenRoutes.NO_EXPIRY_YET) : e;
-        }
     }
 
     /** A time is left for the node to check. */

@@ -4,14 +4,11 @@ import clickledger.cluster.aside.SetAside.Evidence;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.SmallFile;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Shards;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,10 +75,7 @@ final class LossEvidence {
         }
         nextAskMs = machine.loop().elapsedMs() + ASK_EVERY_MS;
         for (Member node : directory.members()) {
-            Futures.mayBeRefused(shards.callNode(node.id(), new ReleaseReport.Read(), ASK_EVERY_MS)
-                    .thenCompose(release -> release.speaks(FormatGate.SET_ASIDE)
-                            ? shards.callNode(node.id(), new SetAside.ReadEvidence(), ASK_EVERY_MS)
-                            : CompletableFuture.completedFuture(new Evidence(0, 0)))
+            Futures.mayBeRefused(shards.callNode(node.id(), new SetAside.ReadEvidence(), ASK_EVERY_MS)
                     .thenAcceptAsync(told -> heard = latest(heard, told), machine.loop()));
         }
     }

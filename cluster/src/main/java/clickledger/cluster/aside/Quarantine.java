@@ -8,7 +8,6 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.OrphanScanner;
@@ -45,7 +44,6 @@ public final class Quarantine {
 
     private final Machine machine;
     private final Shards shards;
-    private final Directory directory;
     private final Replicas replicas;
     private final DropFolders folders;
     private final LossEvidence evidence;
@@ -55,15 +53,18 @@ public final class Quarantine {
     public Quarantine(Machine machine, Shards shards, Directory directory, Replicas replicas) throws IOException {
         this.machine = machine;
         this.shards = shards;
-        this.directory = directory;
         this.replicas = replicas;
         evidence = new LossEvidence(machine, shards, directory, replicas::historyLostAtMs);
         folders = new DropFolders(machine.data(), machine.wallClock());
     }
 
-    /** Before the shard's replica first starts, and also if there is none. */
-    public void recover(ShardId shard) throws IOException {
-        folders.recover(shard, !directory.allows(FormatGate.SET_ASIDE));
+    /**
+     * Before the shard's replica first starts, and also if there is none.
+     *
+     * @param mayGoBack whether an older release may yet start on these folders
+     */
+    public void recover(ShardId shard, boolean mayGoBack) throws IOException {
+        folders.recover(shard, mayGoBack);
         List<Drop> found = folders.list(shard);
         if (!found.isEmpty()) {
             machine.loop().execute(() -> of(shard).found(found));

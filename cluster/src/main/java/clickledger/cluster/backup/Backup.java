@@ -6,7 +6,6 @@ import clickledger.cluster.members.RosterKeeper;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
@@ -87,8 +86,6 @@ public final class Backup {
     private ShardMap map;
     private boolean rechecks;
     private @Nullable Snapshot last;
-    private boolean mayLease;
-    private boolean mayNumber;
 
     /** What the names of the files that the last snapshot lacks end with, or 0. */
     private long newNumber;
@@ -234,7 +231,7 @@ public final class Backup {
                 throw e.getCause();
             }
         }
-        if ((folder.store().isBucket() && mayNumber) || (last != null && last.numbers() != null)) {
+        if (folder.store().isBucket() || (last != null && last.numbers() != null)) {
             newNumber = afterNumber + 1;
         }
         // A sound newer one may have had the files of this one pruned.
@@ -248,11 +245,7 @@ public final class Backup {
     private void coverMapOf(Checkpoint control) {
         ControlSnapshot.savedBy(RosterKeeper.NAME, control)
                 .map(saved -> Wire.decode(saved, Roster.class))
-                .ifPresent(roster -> {
-                    mayLease = roster.allows(FormatGate.LEASED_FILES);
-                    mayNumber = roster.allows(FormatGate.NUMBERED_BACKUP_FILES);
-                    cover(roster.shardMap(spec));
-                });
+                .ifPresent(roster -> cover(roster.shardMap(spec)));
         Offloaded offloaded = ControlSnapshot.offloaded(control);
         shards.values().forEach(shard -> shard.leaveOut(offloaded));
     }
@@ -356,7 +349,7 @@ public final class Backup {
     private Optional<String> secure(
             ShardId shard, Offer offer, Map<ShardId, Checkpoint> taken, LeasedCheckpoints leases) {
         taken.put(shard, offer.checkpoint());
-        return mayLease && leases.take(shard, offer.node(), offer.checkpoint().index())
+        return leases.take(shard, offer.node(), offer.checkpoint().index())
                 ? Optional.empty()
                 : of(shard).copy(offer.checkpoint(), leases::renewIfDue);
     }

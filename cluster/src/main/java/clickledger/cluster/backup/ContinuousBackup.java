@@ -8,7 +8,6 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.backup.Snapshot;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
@@ -72,15 +71,8 @@ public final class ContinuousBackup implements AutoCloseable {
     @Format(value = "backup.read", since = 3)
     public record Read() implements Request<Report> {}
 
-    /**
-     * @param outlastsLead whether a backup goes on when the lead moves
-     * @param mostTurnsWaited for another node's backup, while no snapshot comes of it
-     */
-    record Duty(
-            BooleanSupplier leads,
-            BooleanSupplier outlastsLead,
-            Supplier<List<Integer>> otherNodes,
-            int mostTurnsWaited) {}
+    /** @param mostTurnsWaited for another node's backup, while no snapshot comes of it */
+    record Duty(BooleanSupplier leads, Supplier<List<Integer>> otherNodes, int mostTurnsWaited) {}
 
     private final BackupLocation location;
     private final Duration interval;
@@ -119,7 +111,6 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         Duty duty = new Duty(
                 leads,
-                () -> directory.allows(FormatGate.BACKUP_OUTLASTS_LEAD),
                 () -> directory.members().stream()
                         .map(Member::id)
                         .filter(node -> node != config.nodeId())
@@ -164,9 +155,9 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** It says that it is taking one before it asks, so of two nodes that begin at once, at least one hears of the other. */
     private boolean takeInTurn(Duration patience) {
-        isTaking = duty.outlastsLead().getAsBoolean();
+        isTaking = true;
         try {
-            turnsWaited = isTaking && anotherIsTaking(patience) ? turnsWaited + 1 : 0;
+            turnsWaited = anotherIsTaking(patience) ? turnsWaited + 1 : 0;
             if (turnsWaited == 0 || turnsWaited > duty.mostTurnsWaited()) {
                 return attempt(this::take);
             }

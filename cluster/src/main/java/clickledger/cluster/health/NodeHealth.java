@@ -7,7 +7,6 @@ import clickledger.cluster.net.AvoidedNodes.Kind;
 import clickledger.cluster.net.AvoidedNodes.Why;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
 import java.util.List;
@@ -80,11 +79,10 @@ public final class NodeHealth {
             roundEndMs = Math.max(roundEndMs + Slowness.ROUND_MS, nowMs + Slowness.ROUND_MS / 2);
             endRound();
         }
-        if (allSpeakOfHealth()) {
-            copiedFromMs.values().removeIf(lastMs -> nowMs - lastMs > SOURCE_WATCH_MS);
-            probes.send(Stream.concat(Probes.neighbours(peers.self(), up).stream(), copiedFromMs.keySet().stream())
-                    .toList());
-        }
+
+        copiedFromMs.values().removeIf(lastMs -> nowMs - lastMs > SOURCE_WATCH_MS);
+        probes.send(Stream.concat(Probes.neighbours(peers.self(), up).stream(), copiedFromMs.keySet().stream())
+                .toList());
         settleWhomToAvoid(up);
     }
 
@@ -205,7 +203,7 @@ public final class NodeHealth {
             wishes.put(peers.self(), next);
         }
         peers.avoided().set(minority.grant(wishes));
-        peers.wishToBeAvoided(allSpeakOfHealth() ? next : null);
+        peers.wishToBeAvoided(next);
     }
 
     private @Nullable Why ownWish(Minority minority, Map<Integer, Why> othersWishes) {
@@ -215,10 +213,10 @@ public final class NodeHealth {
         if (peers.directory().isDrained()) {
             return new Why(Kind.DRAINING, "an operator has drained it");
         }
-        // Nodes that can't tell each other might all be avoided at once.
+
         return slowness.verdict()
                 .map(finding -> new Why(Kind.SLOW, finding.detail()))
-                .filter(why -> allSpeakOfHealth() && minority.mayAsk(peers.self(), why, wish != null, othersWishes))
+                .filter(why -> minority.mayAsk(peers.self(), why, wish != null, othersWishes))
                 .orElse(null);
     }
 
@@ -230,10 +228,6 @@ public final class NodeHealth {
         } else {
             LOG.info("leads and clients are to avoid this node: {}", why.detail());
         }
-    }
-
-    private boolean allSpeakOfHealth() {
-        return peers.directory().allows(FormatGate.AVOIDED_NODES);
     }
 
     private List<Integer> nodesUp() {

@@ -2,14 +2,11 @@ package clickledger.cluster.host;
 
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.machine.Steps;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.core.replica.Shards;
 import clickledger.raft.Testimony;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -49,7 +46,7 @@ public final class Doubts {
     /**
      * An operator's word that the disk of one {@link Run} is no old copy. The answer names the shards whose doubt that has ended.
      *
-     * @param run null from the release before, whose words are refused
+     * @param run a word without one is refused
      */
     @Format(value = "doubt.word", since = 3)
     public record Word(@Since(4) @Nullable String run) implements Request<Report> {}
@@ -72,14 +69,6 @@ public final class Doubts {
         this.services = services;
         run = HexFormat.of().toHexDigits(services.machine().random().nextLong());
         startedMs = services.loop().elapsedMs();
-    }
-
-    /** For any thread. A node of 0.3.0 is never in doubt, and doesn't know the request. */
-    public static CompletableFuture<Report> read(Shards shards, int node, long timeoutMs) {
-        return shards.callNode(node, new ReleaseReport.Read(), timeoutMs)
-                .thenCompose(release -> release.speaks(FormatGate.TESTIMONY)
-                        ? shards.callNode(node, new Read(), timeoutMs)
-                        : CompletableFuture.completedFuture(new Report(List.of())));
     }
 
     void serve() {
@@ -114,11 +103,7 @@ public final class Doubts {
         if (!run.equals(word.run())) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
-                    word.run() == null
-                            ? "node " + services.self()
-                                    + " takes a word only from its own release's command, sent to its own URL"
-                            : "the word is not for the present run of node " + services.self()
-                                    + ", which may have another disk");
+                    "the word is not for the present run of node " + services.self() + ", which may have another disk");
         }
         List<RaftMember> members = leaderless().toList();
         // No quorum would know of this run, and so none would refuse the folders that were left behind.

@@ -10,7 +10,6 @@ import clickledger.cluster.machine.StallTimer;
 import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Compute;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
@@ -141,9 +140,9 @@ final class DutyKeeper {
 
     void check(RaftMember member) {
         checkGrace(member);
-        if (!isInUse()) {
+        if (!kindCanStore) {
             demand.need();
-            follow("the cluster's format version is too old");
+            follow("every replica of its kind computes");
             return;
         }
         List<Integer> voters = member.status().voterNodes();
@@ -203,10 +202,6 @@ final class DutyKeeper {
             leadership.successors(0).stream().findFirst().ifPresent(leadership::transfer);
         }
         services.loop().schedule(SUCCESSOR_POLL_MS, this::seekSuccessor);
-    }
-
-    private boolean isInUse() {
-        return kindCanStore && services.peers().directory().allows(FormatGate.STORING_REPLICAS);
     }
 
     /** A shard that is still being born gets its files through its own logic. */

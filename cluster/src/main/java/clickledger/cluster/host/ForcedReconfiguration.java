@@ -3,10 +3,8 @@ package clickledger.cluster.host;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.RetiredLogs;
 import clickledger.cluster.machine.Steps;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -163,7 +161,7 @@ final class ForcedReconfiguration {
         // The voters come first, so that a sound shard troubles no other node.
         return poll(member, unlessRemoved(member.status().voterNodes().stream()), node -> ask(node, shard))
                 .thenCompose(_ -> consent.holdsFor(shard)
-                        ? poll(member, knownNodes(), node -> search(node, shard))
+                        ? poll(member, knownNodes(), node -> call(node, new Search(shard)))
                                 .thenCompose(found -> decide(member, found))
                         : Steps.done());
     }
@@ -201,13 +199,6 @@ final class ForcedReconfiguration {
 
     private CompletableFuture<Found> ask(int node, ShardId shard) {
         return call(node, new Ask(shard)).thenApply(Found::of);
-    }
-
-    /** A node of an earlier release starts an empty replica to answer, which the next leader removes. */
-    private CompletableFuture<Found> search(int node, ShardId shard) {
-        return call(node, new ReleaseReport.Read())
-                .thenCompose(release ->
-                        release.speaks(FormatGate.SEARCH_FOR_LOGS) ? call(node, new Search(shard)) : ask(node, shard));
     }
 
     private <R> CompletableFuture<R> call(int node, Request<R> request) {

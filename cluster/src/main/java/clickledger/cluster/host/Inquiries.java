@@ -5,17 +5,13 @@ import clickledger.cluster.group.Fellows;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.identity.DiskIdentity;
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
-import clickledger.raft.Base;
 import clickledger.raft.Testimony;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -63,43 +59,7 @@ record Inquiries(NodeLoop loop, Transport transport, Peers peers, DiskIdentity i
     }
 
     private CompletableFuture<Testimony> ask(int node, RaftMember asker, long fence) {
-        CompletableFuture<Boolean> testifies = peers.directory().allows(FormatGate.TESTIMONY)
-                ? CompletableFuture.completedFuture(true)
-                : call(node, new ReleaseReport.Read()).thenApply(release -> release.speaks(FormatGate.TESTIMONY));
-        return testifies.thenCompose(knows -> knows
-                ? call(node, new Doubts.Testify(asker.shard(), fence)).thenApply(Doubts.Testified::testimony)
-                : askEarlierRelease(node, asker, fence));
-    }
-
-    /**
-     * Pieces a testimony together from the questions that 0.3.0 knows. It neither syncs the fence first nor names its voters, so it
-     * is weaker than the real one. Only a node that should have a replica is asked, since the question would make it start one.
-     */
-    private CompletableFuture<Testimony> askEarlierRelease(int node, RaftMember asker, long fence) {
-        OptionalInt leader = peers.leader(asker.shard());
-        if (!asker.status().voterNodes().contains(node) && !leader.equals(OptionalInt.of(node))) {
-            throw ReplicaInstance.catchingUp(asker.shard(), node);
-        }
-        return call(node, new ForcedReconfiguration.Ask(asker.shard())).thenCompose(remains -> {
-            if (remains.term() < fence) {
-                asker.tellTerm(remains.member(), fence);
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " has yet to enter term " + fence);
-            }
-            return leadsIn(remains.term(), node, asker).thenApply(leads -> {
-                Testimony.Lead other = leader.isPresent() ? Testimony.Lead.HEARD : Testimony.Lead.NONE;
-                Base end = new Base(
-                        remains.lastIndex(), remains.lastTerm(), asker.log().voters());
-                return new Testimony(
-                        remains.member(), remains.term(), end, leads ? Testimony.Lead.CONFIRMED : other, List.of());
-            });
-        });
-    }
-
-    /** A leader answers the first question only once a quorum has confirmed it, but doesn't say in which term. */
-    private CompletableFuture<Boolean> leadsIn(long term, int node, RaftMember asker) {
-        return call(node, new ForkWatch.Ask(asker.shard(), -1, 0))
-                .thenCompose(_ -> call(node, new ForcedReconfiguration.Ask(asker.shard())))
-                .handle((after, failure) -> failure == null && after.term() == term);
+        return call(node, new Doubts.Testify(asker.shard(), fence)).thenApply(Doubts.Testified::testimony);
     }
 
     private <R> CompletableFuture<R> call(int node, Request<R> request) {

@@ -110,7 +110,7 @@ public final class RaftHost implements ReplicaHost {
         Quarantine quarantine =
                 new Quarantine(machine, shards, peers.directory(), new HostedReplicas(factories, mends));
         for (ShardId shard : config.shardsOn(machine.data())) {
-            quarantine.recover(shard);
+            quarantine.recover(shard, !assigned.isDone());
         }
         Pacer copies = new Pacer(machine.loop(), config.settings().get(Setting.COPY_RATE));
         NodeHealth health =

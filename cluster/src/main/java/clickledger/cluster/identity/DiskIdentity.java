@@ -10,7 +10,6 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -50,7 +49,6 @@ public final class DiskIdentity {
     private final MarkFile marks;
     private final MarkFile peerMarks;
     private final PeerMarks peers;
-    private final Directory directory;
     private final BootLease lease;
     private final BootMarks bootMarks;
     private final Founding founding;
@@ -69,8 +67,7 @@ public final class DiskIdentity {
             throws IOException {
         this.config = config;
         this.machine = machine;
-        this.directory = directory;
-        layout = new LogLayout(machine.logSegmentBytes(), () -> directory.allows(FormatGate.RECYCLED_LOGS));
+        layout = new LogLayout(machine.logSegmentBytes(), true);
         loop = machine.loop();
         long newDiskId = randomId(machine);
         label = DiskLabel.readOrCreate(config, machine.data(), newDiskId);
@@ -90,7 +87,7 @@ public final class DiskIdentity {
                 directory,
                 config.definition().founders().stream().map(Member::id).toList(),
                 new MemberId(label.node(), label.diskId()),
-                new RestoredShards(config.definition(), machine.data(), transport, directory),
+                new RestoredShards(config.definition(), machine.data(), transport),
                 label.blank() && marks.isEmpty() && config.generation() == 0);
         peers = new PeerMarks(peerMarks, this::syncMarks);
         vouching = new Vouching(loop, transport, directory, peers, this::saveMarks);
@@ -136,9 +133,9 @@ public final class DiskIdentity {
         }
     }
 
-    /** What this node has synced of the other nodes' marks in that shard. Null until an upgrade is finished. */
-    public @Nullable List<MemberMark> syncedMarks(ShardId shard) {
-        return directory.allows(FormatGate.PASSED_MARKS) ? peers.synced(shard) : null;
+    /** What this node has synced of the other nodes' marks in that shard.  */
+    public List<MemberMark> syncedMarks(ShardId shard) {
+        return peers.synced(shard);
     }
 
     /**
@@ -146,8 +143,7 @@ public final class DiskIdentity {
      * make a quorum with the disk that one of them has left on an earlier host.
      */
     public boolean knowsTheVoters(ShardId shard, int node, @Nullable List<MemberMark> itsMarks) {
-        return !directory.allows(FormatGate.PASSED_MARKS)
-                || (itsMarks != null && vouching.isAllPassedOn(shard, node, itsMarks));
+        return itsMarks != null && vouching.isAllPassedOn(shard, node, itsMarks);
     }
 
     /** For how long a host that this node has left may still believe the folders that it has. Known once a log is open. */

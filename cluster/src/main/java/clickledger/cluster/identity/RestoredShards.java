@@ -3,10 +3,8 @@ package clickledger.cluster.identity;
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Disk;
-import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -28,14 +26,12 @@ final class RestoredShards {
 
     private final ClusterDefinition definition;
     private final Transport transport;
-    private final Directory directory;
     private final Restored own;
 
     /** It waits for the disk. */
-    RestoredShards(ClusterDefinition definition, Disk data, Transport transport, Directory directory) {
+    RestoredShards(ClusterDefinition definition, Disk data, Transport transport) {
         this.definition = definition;
         this.transport = transport;
-        this.directory = directory;
         own = new Restored(definition.spec().initialMap().allShards().stream()
                 .filter(shard -> definition.origin() != null && data.exists(shard + "/checkpoint"))
                 .toList());
@@ -47,7 +43,7 @@ final class RestoredShards {
 
     /** Refuses unless most replicas of each shard were restored, or the cluster needs no restore. */
     CompletableFuture<Done> requireMost() {
-        if (definition.origin() == null || !directory.allows(FormatGate.RESTORED_FOUNDERS)) {
+        if (definition.origin() == null) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         List<Integer> founders = definition.founders().stream().map(Member::id).toList();

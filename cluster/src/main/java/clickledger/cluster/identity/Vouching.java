@@ -8,7 +8,6 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
@@ -152,7 +151,7 @@ final class Vouching {
             askSoon(node);
         }
         Set<ShardId> shards = attest.logs().stream().map(Progress::shard).collect(Collectors.toSet());
-        return new Held(held, directory.allows(FormatGate.PASSED_MARKS) ? marksOfVoters(shards, node) : null);
+        return new Held(held, marksOfVoters(shards, node));
     }
 
     private List<MemberMark> marksOfVoters(Set<ShardId> shards, int forNode) {

@@ -44,7 +44,7 @@ public record LogFolder(Disk disk, String path) {
         LogEpochs before = LogEpochs.NONE.extendedTo(new Mark(mark.run(), mark.count() - entryCount));
         LogRecord.Start origin = new LogRecord.Start(self, 0, before, ballot, base, base.index() + 1);
         create(origin);
-        LogLayout plain = new LogLayout(SEGMENT_BYTES, () -> false);
+        LogLayout plain = new LogLayout(SEGMENT_BYTES, false);
         try (LogWriter writer =
                 new LogWriter(this, new LogState(origin), new SpareFiles(this, 0), mark.run(), plain, _ -> {})) {
             for (long index = base.index() + 1; index <= base.index() + entryCount; index++) {

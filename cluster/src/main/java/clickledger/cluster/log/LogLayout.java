@@ -1,10 +1,9 @@
 package clickledger.cluster.log;
 
-import java.util.function.BooleanSupplier;
-
 /**
  * What a log's new segments are like.
  *
- * @param allowsSectors whether they may be in {@link Sectors}, which release 0.3.0 can't read. It is asked on any thread.
+ * @param inSectors whether they are in {@link Sectors}. Only a log that is {@link LogFolder#adopt adopted} is plain, since its mark
+ *     counts its entries and would count the fillers too
  */
-public record LogLayout(int segmentBytes, BooleanSupplier allowsSectors) {}
+public record LogLayout(int segmentBytes, boolean inSectors) {}

@@ -128,7 +128,7 @@ final class LogWriter implements Closeable {
     private Disk.Appender beginSegment() throws IOException {
         sync();
         close();
-        boolean inSectors = layout.allowsSectors().getAsBoolean();
+        boolean inSectors = layout.inSectors();
         long lastNumber = 0;
         if (!state.segments.isEmpty()) {
             state.segments.getLast().finish();

@@ -3,7 +3,6 @@ package clickledger.cluster.members;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Refusal;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +16,7 @@ final class Holders {
         long active = count(seats, Duty.ACTIVE);
         long lacking = Math.max(0, replicas - active);
         boolean isDrain = active < count(roster.seats(), Duty.ACTIVE)
-                && count(seats, Duty.DRAINED) > count(roster.seats(), Duty.DRAINED)
-                && roster.allows(FormatGate.AVOIDED_NODES);
+                && count(seats, Duty.DRAINED) > count(roster.seats(), Duty.DRAINED);
         long lackedBefore = Math.max(0, roster.replicas() - count(roster.seats(), Duty.ACTIVE));
         if (lacking > count(seats, Duty.DRAINED) || (lacking > lackedBefore && !isDrain)) {
             throw new Refusal(

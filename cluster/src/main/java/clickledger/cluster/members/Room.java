@@ -2,7 +2,6 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.files.DiskUse;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
@@ -20,10 +19,8 @@ record Room(Map<Integer, DiskUse> byNode) {
 
     static CompletableFuture<Room> ask(Shards shards, Roster roster) {
         Map<Integer, DiskUse> told = new HashMap<>();
-        List<Integer> asked = roster.members().stream()
-                .map(Member::id)
-                .filter(node -> roster.allows(FormatGate.DISK_USE) && shards.isUp(node))
-                .toList();
+        List<Integer> asked =
+                roster.members().stream().map(Member::id).filter(shards::isUp).toList();
         return Futures.each(
                         asked,
                         node -> shards.callNode(node, new DiskUse.Read(), TIMEOUT_MS)

@@ -4,7 +4,6 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Duty;
 import clickledger.cluster.members.Roster.Seat;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.io.Tagged;
 import clickledger.core.model.Partitions;
@@ -173,11 +172,6 @@ public sealed interface RosterChange extends Request<Roster> {
     record WantClickShards(int shards) implements RosterChange {
         @Override
         public Roster applyTo(Roster roster) {
-            if (!roster.allows(FormatGate.HAND_OVER)) {
-                throw new Refusal(
-                        Refusal.Code.CONFLICT,
-                        "shards can be added once the upgrade is finished: clickledger upgrade finish");
-            }
             Growth growth = roster.growthOrNone();
             return shards == growth.wantedShards()
                     ? roster

@@ -42,7 +42,7 @@ public final class RosterCopy {
     private final int generation;
     private volatile Roster roster;
     private final CompletableFuture<List<ShardId>> assigned = new CompletableFuture<>();
-    private long savedVersion;
+    private Roster durable;
     private boolean saving;
     private int turn;
 
@@ -69,7 +69,8 @@ public final class RosterCopy {
         directory.setDrained(roster.drains(config.nodeId()));
         self = config.nodeId();
         generation = config.generation();
-        saved(roster);
+        durable = roster;
+        assignUnlessOld();
     }
 
     /** The last roster that the node has heard of. */
@@ -114,7 +115,8 @@ public final class RosterCopy {
 
     /**
      * Completes with this node's shards once its disk holds a roster that names it. A new machine must not vote before: after a
-     * restart it may be the only one of a majority that can tell the others where it is.
+     * restart it may be the only one of a majority that can tell the others where it is. A roster of an old format version
+     * also waits for the {@link OldFormatFence}.
      */
     public CompletableFuture<List<ShardId>> assigned() {
         return assigned;
@@ -122,7 +124,7 @@ public final class RosterCopy {
 
     /** The transport for all that needs the other node to write the same formats as this one. */
     public Transport fenced(Transport transport) {
-        return FormatOneFence.around(transport, machine.loop(), this::current);
+        return OldFormatFence.around(transport, machine.loop(), this::current, this::assign);
     }
 
     /** Starts to trade rosters with the other nodes. */
@@ -220,7 +222,7 @@ public final class RosterCopy {
     /** If it fails, the next turn tries again. */
     private void save() {
         Roster next = roster;
-        if (saving || next.version() == savedVersion) {
+        if (saving || next.version() == durable.version()) {
             return;
         }
         saving = true;
@@ -232,7 +234,8 @@ public final class RosterCopy {
                 (_, failure) -> {
                     saving = false;
                     if (failure == null) {
-                        saved(next);
+                        durable = next;
+                        assignUnlessOld();
                         save();
                     } else {
                         LOG.warn(
@@ -242,8 +245,13 @@ public final class RosterCopy {
                 });
     }
 
-    private void saved(Roster durable) {
-        savedVersion = durable.version();
+    private void assignUnlessOld() {
+        if (durable.formatVersion() >= FormatVersion.OLDEST_WRITTEN) {
+            assign();
+        }
+    }
+
+    private void assign() {
         if (!isForNewNode(durable)) {
             assigned.complete(durable.targets().stream()
                     .filter(target -> target.nodes().contains(self))

@@ -102,16 +102,16 @@ public final class RosterKeeper implements Concern {
     }
 
     private CompletableFuture<Void> catchUpWith(List<Integer> nodes) {
-        // Leaving format version 1 is a change too.
+        // Leaving an old format version is a change too.
         List<Integer> asked = roster.formatVersion() < FormatVersion.OLDEST_WRITTEN ? everyNode() : nodes;
         return CompletableFuture.allOf(asked.stream()
                         .map(node -> newerOn(node).thenCompose(this::takeBack))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> leaveFormatOne());
+                .thenCompose(_ -> leaveOldFormat());
     }
 
-    /** Nothing else changes with it, so that a release which speaks only version 1 can still read that it must stop. */
-    private CompletableFuture<Void> leaveFormatOne() {
+    /** Nothing else changes with it, so that an older release can still read that it must stop. */
+    private CompletableFuture<Void> leaveOldFormat() {
         return logUpTo(new RosterChange.RaiseFormat(FormatVersion.OLDEST_WRITTEN, roster.version()).applyTo(roster));
     }
 

@@ -8,7 +8,6 @@ import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.LeadWatch;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Futures;
@@ -385,14 +384,7 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         ReplicaHost own = host;
         List<ReplicaReport> reports = own == null ? List.of() : own.reports();
-        return new Heartbeat(
-                bootId,
-                ++sequence,
-                clock.reading(),
-                own != null,
-                reports,
-                wish,
-                clicksFail() && directory.allows(FormatGate.FAILED_CLICKS_ARE_TOLD));
+        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports, wish, clicksFail());
     }
 
     private void note(int node, Heartbeat heartbeat) {

@@ -2,7 +2,6 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVarintRows;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
@@ -87,7 +86,7 @@ public final class Router implements Shards {
         call.attempt(0);
         return call.answer.whenComplete((_, failure) -> {
             unanswered.remove(id);
-            if (failure != null && (request instanceof StoreAttempts || request instanceof StoreVarintRows)) {
+            if (failure != null && request instanceof StoreAttempts) {
                 peers.clicksFailed();
             }
         });

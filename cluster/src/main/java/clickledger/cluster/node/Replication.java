@@ -64,7 +64,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                 RaftHost.start(config, machine, transport, peers, router, offload, roster.assigned(), factories);
         router.attach(host);
         if (offload != null) {
-            offload.follow(router, roster.directory()::allows, machine.loop());
+            offload.follow(router, machine.loop());
         }
         restoredThroughMs(config).ifPresent(_ -> new GapWatch(clock, router, machine.loop()).ask());
         Replication replication = new Replication(peers, router, host);

@@ -3,10 +3,8 @@ package clickledger.cluster.offload;
 import clickledger.cluster.backup.BackupSource;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
-import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.shard.LedgerFiles;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.store.RunNames;
@@ -174,7 +172,7 @@ public final class Offloader {
                 }
             }
         }
-        return doingWithout(lost, state).withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
+        return state.doingWithout(lost).withDaysThrough(periods.length == 2 ? periods[1] - 1 : due);
     }
 
     private Offloaded offloadRuns(Offloaded state, int due) throws IOException {
@@ -187,7 +185,7 @@ public final class Offloader {
             if (!runs.isEmpty()) {
                 replicas.requireOnAllVoters(ledger, runs);
                 for (FileRef run : runs) {
-                    next = doingWithout(replicas.secureAllOf(ledger, run), next);
+                    next = next.doingWithout(replicas.secureAllOf(ledger, run));
                 }
                 next = next.withRunsThrough(
                         ledger.index(),
@@ -196,14 +194,6 @@ public final class Offloader {
         }
         noRunsThrough = next.equals(state) ? due : -1;
         return next;
-    }
-
-    private Offloaded doingWithout(List<Offloaded.LostFile> lost, Offloaded state) throws IOException {
-        if (!lost.isEmpty() && !control.ask(new RosterChange.Read()).allows(FormatGate.OFFLOAD_PAST_LOST)) {
-            throw new IOException("no replica of " + lost.getFirst().shard() + " has a sound copy of "
-                    + lost.getFirst().describe() + "; put one back, or finish the upgrade to go on without it");
-        }
-        return state.doingWithout(lost);
     }
 
     /** Says whether that was a change. */

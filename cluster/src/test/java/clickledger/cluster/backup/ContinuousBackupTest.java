@@ -44,7 +44,6 @@ class ContinuousBackupTest {
     private final AtomicInteger unansweredQuestions = new AtomicInteger();
 
     private volatile int leader = 1;
-    private volatile boolean upgradeIsFinished = true;
     private int mostTurnsWaited = Integer.MAX_VALUE;
     private TakingNode first;
     private TakingNode second;
@@ -91,15 +90,6 @@ class ContinuousBackupTest {
         assertThat(first.backup.report().isTaking()).isTrue();
     }
 
-    @Test
-    void untilAnUpgradeIsFinishedNoReportHasTheNewField() {
-        upgradeIsFinished = false;
-        moveTheLeadAmidABackup();
-
-        await().until(() -> second.backups.get() > 0);
-        assertThat(second.backup.report().isTaking()).isFalse();
-    }
-
     private void moveTheLeadAmidABackup() {
         second = new TakingNode(2);
         first = new TakingNode(1);
@@ -136,8 +126,7 @@ class ContinuousBackupTest {
                     new NodeConfig(folder, CLUSTER, settings),
                     new BackupLocation.Local(folder.resolve("of-" + id)),
                     shards,
-                    new ContinuousBackup.Duty(
-                            () -> leader == id, () -> upgradeIsFinished, () -> List.of(3 - id), mostTurnsWaited));
+                    new ContinuousBackup.Duty(() -> leader == id, () -> List.of(3 - id), mostTurnsWaited));
             nodes.put(id, this);
             thread = Thread.ofPlatform().start(backup::run);
         }

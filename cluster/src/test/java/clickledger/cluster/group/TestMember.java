@@ -63,7 +63,7 @@ final class TestMember implements Transport, Fellows, PhysicalLog.MarkStore, Sta
                 Machine.class.getClassLoader(),
                 new Class<?>[] {Machine.class},
                 (_, method, _) -> method.getName().equals("loop") ? loop : random);
-        PhysicalLog log = new PhysicalLog(recovered, true, 1, stalling, this, new LogLayout(1 << 16, () -> true));
+        PhysicalLog log = new PhysicalLog(recovered, true, 1, stalling, this, new LogLayout(1 << 16, true));
         raft = new RaftMember(
                 ShardId.click(0),
                 log,

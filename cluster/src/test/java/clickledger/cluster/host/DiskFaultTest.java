@@ -32,11 +32,6 @@ class DiskFaultTest {
     /** Several election timeouts. */
     private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(3);
 
-    /** Format versions. Logs stay plain until an upgrade is finished. */
-    private static final int PLAIN_LOGS = 2;
-
-    private static final int LOGS_IN_SECTORS = 3;
-
     @TempDir
     Path root;
 
@@ -52,17 +47,8 @@ class DiskFaultTest {
     @ParameterizedTest
     @EnumSource
     void aForgetfulNodeAndALaggingOneDoNotServe(Loss loss) throws IOException {
-        forgetBesideALaggingNode(loss, PLAIN_LOGS);
-    }
 
-    @ParameterizedTest
-    @EnumSource(names = {"SHORTENED_LOG", "FLIPPED_LAST_ENTRY"})
-    void norDoTheyWithLogsInSectors(Loss loss) throws IOException {
-        forgetBesideALaggingNode(loss, LOGS_IN_SECTORS);
-    }
-
-    private void forgetBesideALaggingNode(Loss loss, int format) throws IOException {
-        try (TestCluster cluster = TestCluster.started(root, 3, 3, format)) {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
             Node a = cluster.node(1);
             Node b = cluster.node(2);
             Node c = cluster.node(3);
@@ -119,22 +105,16 @@ class DiskFaultTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {PLAIN_LOGS, LOGS_IN_SECTORS})
-    void aTornTailOnEveryNodeCostsNoVote(int format) throws IOException {
-        try (TestCluster cluster = TestCluster.started(root, 3, 3, format)) {
+    @Test
+    void aTornTailOnEveryNodeCostsNoVote() throws IOException {
+        try (TestCluster cluster = TestCluster.started(root, 3, 3)) {
             cluster.add(5, 0);
             cluster.nodes.forEach(Node::stop);
-            byte[] torn = new byte[4096];
-            Arrays.fill(torn, 0, 700, (byte) 0x91);
+            byte[] torn = new byte[700];
+            Arrays.fill(torn, (byte) 0x91);
             torn[1] = 0x10;
             for (Node node : cluster.nodes) {
-                Path last = node.segments().getLast();
-                if (format == PLAIN_LOGS) {
-                    Files.write(last, torn, StandardOpenOption.APPEND);
-                } else {
-                    TornWrite.appendInSectors(last, Arrays.copyOf(torn, 700));
-                }
+                TornWrite.appendInSectors(node.segments().getLast(), torn);
             }
             cluster.nodes.forEach(Node::start);
             cluster.assertNothingLost();

@@ -15,7 +15,6 @@ import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.HeldPorts;
 import clickledger.cluster.net.PeerTransport;
@@ -72,9 +71,6 @@ final class TestCluster implements AutoCloseable {
     private final ClusterDefinition definition;
     private boolean founded;
 
-    /** These nodes have no roster that would tell them. */
-    private int format = FormatVersion.OLDEST_WRITTEN;
-
     TestCluster(Path root, int size, int replicas) throws IOException {
         List<Integer> ports = new ArrayList<>();
         for (int id = 1; id <= size; id++) {
@@ -89,12 +85,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     static TestCluster started(Path root, int size, int replicas) throws IOException {
-        return started(root, size, replicas, FormatVersion.OLDEST_WRITTEN);
-    }
 
-    static TestCluster started(Path root, int size, int replicas, int format) throws IOException {
         TestCluster cluster = new TestCluster(root, size, replicas);
-        cluster.format = format;
         try {
             cluster.nodes.forEach(Node::start);
             cluster.awaitSettled();
@@ -286,17 +278,13 @@ final class TestCluster implements AutoCloseable {
                         definition,
                         new Settings(settings, Setting.OF_NODE));
                 Directory directory = new Directory(id, 0, members);
-                directory.allowFormat(format);
+                directory.allowFormat(FormatVersion.newest());
                 machine = new LocalMachine(
                         config.dataDir(),
                         config.configDir(),
                         home.resolve("boot"),
                         () -> Instant.now().plusMillis(clockOffsetMs));
                 transport = new PeerTransport(id, definition.spec().clusterId(), directory, null, machine);
-                transport.serve(
-                        ReleaseReport.Read.class,
-                        (_, _) -> CompletableFuture.completedFuture(
-                                new ReleaseReport(ReleaseReport.THIS_RELEASE, FormatVersion.newest(), format)));
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
                 Peers peers = new Peers(
                         transport,

@@ -60,6 +60,6 @@ class BadBlockTest {
     }
 
     private TestLog open() throws IOException {
-        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(1 << 20, () -> true));
+        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(1 << 20, true));
     }
 }

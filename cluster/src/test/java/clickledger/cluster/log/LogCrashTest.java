@@ -49,7 +49,7 @@ class LogCrashTest {
         private final Random script;
         private final SimulatedDisk disk;
         private final String name;
-        private final LogLayout layout;
+        private final int plainRuns;
 
         /** What the log holds after each record that it may have. */
         private final List<Stored> states = new ArrayList<>(List.of(Stored.startingAt(TestLog.FOUNDING)));
@@ -62,7 +62,7 @@ class LogCrashTest {
         private TestLog log;
 
         Life(int seed, int step, int plainRuns) {
-            layout = new LogLayout(SEGMENT_BYTES, () -> runs > plainRuns);
+            this.plainRuns = plainRuns;
             script = new Random(seed);
             disk = new SimulatedDisk(new SplittableRandom(1000L * seed + step));
             name = "seed " + seed + ", step " + step + ", " + plainRuns + " runs with plain files";
@@ -107,7 +107,7 @@ class LogCrashTest {
             Mark mark = log == null ? Mark.NONE : log.mark;
             TestLog next;
             try {
-                next = new TestLog(disk, Base.EMPTY, ++runs, layout);
+                next = new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(SEGMENT_BYTES, runs > plainRuns));
             } catch (IOException e) {
                 if (disk.freeBytes() > 0) {
                     throw new AssertionError(name, e);

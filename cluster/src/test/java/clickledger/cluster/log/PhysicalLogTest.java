@@ -93,7 +93,7 @@ class PhysicalLogTest {
             throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         Disk real = new LocalDisk(root);
-        LogLayout layout = new LogLayout(LogFolder.SEGMENT_BYTES, () -> recycles);
+        LogLayout layout = new LogLayout(LogFolder.SEGMENT_BYTES, recycles);
         TestLog log = new TestLog(real, Base.EMPTY, ++runs, layout);
         List<String> model = new ArrayList<>();
         List<Entry> held = new ArrayList<>();

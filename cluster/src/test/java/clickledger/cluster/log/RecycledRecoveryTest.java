@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @MethodSource("seeds")
 class RecycledRecoveryTest {
-    private static final LogLayout LAYOUT = new LogLayout(16 * SECTOR_BYTES, () -> true);
+    private static final LogLayout LAYOUT = new LogLayout(16 * SECTOR_BYTES, true);
 
     /** The last file after one of its syncs, and how many entries the log had ever had by then. */
     private record Version(byte[] file, int recordBytes, int entries, Mark mark) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SpareFilesTest {
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
-    private boolean isUpgraded = true;
+    private boolean inSectors = true;
     private long runs;
     private long nextIndex;
 
@@ -55,13 +55,14 @@ class SpareFilesTest {
     }
 
     @Test
-    void filesArePlainUntilTheUpgradeIsFinishedAndThoseAreNeverRecycled() throws IOException {
-        isUpgraded = false;
+    void plainFilesAreNeverRecycled() throws IOException {
+        inSectors = false;
         TestLog log = open();
         fillAndTrim(log, 3);
         assertThat(disk.list("log")).containsExactly("log_inprogress_3", "raft-meta");
 
-        isUpgraded = true;
+        inSectors = true;
+        log = open();
         log.append(nextIndex++, command(1, 1500));
         assertThat(disk.list("log")).containsExactly("log_000000000004.v2", "log_3", "raft-meta");
         assertThat(open().stored.entries()).hasSize(2);
@@ -72,11 +73,10 @@ class SpareFilesTest {
 
     @Test
     void aSpareThatWasPassedOverIsNeverUsed() throws IOException {
-        TestLog log = open();
-        fillAndTrim(log, 4);
-        for (boolean allowsSectors : List.of(false, true)) {
-            isUpgraded = allowsSectors;
-            log.append(nextIndex++, command(1, 1500));
+        fillAndTrim(open(), 4);
+        for (boolean next : List.of(false, true)) {
+            inSectors = next;
+            open().append(nextIndex++, command(1, 1500));
         }
 
         assertThat(open().stored.entries()).hasSize(3);
@@ -85,7 +85,7 @@ class SpareFilesTest {
     @Test
     void aStartReadsOnlyOneSpareThrough() throws IOException {
         int fileBytes = 1 << 20;
-        TestLog log = new TestLog(disk, Base.EMPTY, 1, new LogLayout(fileBytes, () -> true));
+        TestLog log = new TestLog(disk, Base.EMPTY, 1, new LogLayout(fileBytes, true));
         for (int i = 0; i < 20; i++) {
             log.append(nextIndex++, command(1, fileBytes * 3 / 4));
         }
@@ -191,6 +191,6 @@ class SpareFilesTest {
     }
 
     private TestLog open() throws IOException {
-        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(2560, () -> isUpgraded));
+        return new TestLog(disk, Base.EMPTY, ++runs, new LogLayout(2560, inSectors));
     }
 }

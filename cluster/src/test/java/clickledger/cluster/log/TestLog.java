@@ -28,7 +28,7 @@ public final class TestLog implements PhysicalLog.MarkStore {
     Throwable failure;
 
     TestLog(Disk disk, Base checkpoint, long run, int segmentBytes) throws IOException {
-        this(disk, checkpoint, run, new LogLayout(segmentBytes, () -> false));
+        this(disk, checkpoint, run, new LogLayout(segmentBytes, false));
     }
 
     TestLog(Disk disk, Base checkpoint, long run, LogLayout layout) throws IOException {

@@ -22,7 +22,7 @@ class TornSectorTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final SimulatedDisk disk = new SimulatedDisk(random.split());
-    private final LogLayout layout = new LogLayout(1 << 20, () -> true);
+    private final LogLayout layout = new LogLayout(1 << 20, true);
 
     @Test
     void garbageInEveryBlockThatAWriteChangesLeavesAllThatWasSynced() throws IOException {

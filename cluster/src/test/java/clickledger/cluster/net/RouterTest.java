@@ -11,7 +11,6 @@ import clickledger.cluster.time.NodeClock;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
@@ -36,8 +35,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
     private static final ShardId SHARD = ShardId.click(0);
@@ -117,20 +114,17 @@ class RouterTest {
     }
 
     /** Their sender repeats only them, and so shows its backlog to no other leader. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode(boolean asVarintRows) {
+    @Test
+    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode() {
         for (TestNode node : nodes) {
             node.peers.directory().update(ShardMap.initial(1, 1));
-            node.peers.directory().allowFormat(FormatVersion.newest());
         }
         nodes.get(1).lead(1, () -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "no room")));
         Peers third = nodes.get(2).peers;
         await().atMost(Duration.ofMillis(PATIENT_MS))
                 .until(() -> third.clickLeads().equals(List.of(new LeadWatch.Lead(2, 1))));
 
-        var columns = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
-        Request<Stored> clicks = asVarintRows ? columns.asVarintRows() : columns;
+        var clicks = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
         await().atMost(Duration.ofMillis(PATIENT_MS)).until(() -> {
             refusal(nodes.getFirst().router.callLeader(SHARD, clicks, PATIENT_MS));
             return third.clickLeads().isEmpty() && third.leader(SHARD).isPresent();

@@ -191,19 +191,6 @@ class BacklogTest {
         finish(sender);
     }
 
-    /** The shard keeps its leader, and no heartbeat of format version 3 tells the other leader of its refusals. */
-    @Test
-    @KnownIssue(failsWith = "lost clicks")
-    void norIsOneThatAShardRefusesBeforeTheUpgradeIsFinished() {
-        Sender sender = holdTheTime(false, 2 * SECOND, 0);
-
-        leaders[1] = NOBODY;
-        runBeside(sender, 10 * MINUTE);
-        leaders[1] = 2;
-
-        finish(sender);
-    }
-
     /** It has seen live clicks until just before the backlog's next request. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -76,7 +76,7 @@ public final class HandOver {
      * The seed's files are on the asked replica's disk when it answers.
      *
      * @param urgent whether clicks wait for it
-     * @param storesSeed whether the {@link SeedFile} must be there too. An older release can't read the request then, and refuses it
+     * @param storesSeed whether the {@link SeedFile} must be there too
      */
     @Format(value = "click.inherit", since = 3)
     public record Inherit(

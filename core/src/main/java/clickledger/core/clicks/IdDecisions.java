@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param segment the one that was open
  * @param stampMs the entry's stamp
  * @param clicks the candidates for each void's click, by the void's place among all the entry's verdicts
- * @param links null if the entry's format has no place for them, so that each replica must search
+ * @param links null only in an entry from before format version 4, for which each replica must search
  */
 record IdDecisions(
         long position,
@@ -22,8 +22,4 @@ record IdDecisions(
         long stampMs,
         Repeats repeats,
         List<Writes.Found> clicks,
-        @Nullable Links links) {
-    IdDecisions withoutLinks() {
-        return new IdDecisions(position, segment, stampMs, repeats, clicks, null);
-    }
-}
+        @Nullable Links links) {}

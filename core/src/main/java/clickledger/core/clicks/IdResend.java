@@ -149,8 +149,8 @@ public final class IdResend implements IdHistory.Seeker {
         return StampedRow.of(stored.attempt(), stored.stampMs());
     }
 
-    Plan plan(long nowMs, boolean mayBackfill) {
-        Plan plan = replay(nowMs, mayBackfill);
+    Plan plan(long nowMs) {
+        Plan plan = replay(nowMs);
         plan.listed().addAll(doubtful);
         return plan;
     }
@@ -165,7 +165,7 @@ public final class IdResend implements IdHistory.Seeker {
     }
 
     /** It first tries the verdicts as they were, so that their sender's repeats are still duplicates. */
-    private Plan replay(long nowMs, boolean mayBackfill) {
+    private Plan replay(long nowMs) {
         Plan none = new Plan(new TreeMap<>(), new HashSet<>(lost.keySet()));
         if (hasTooMany || lost.isEmpty()) {
             return none;
@@ -173,7 +173,7 @@ public final class IdResend implements IdHistory.Seeker {
         IdOutcome whole = unlost(this::isCopy);
         for (boolean isStrict : List.of(false, true)) {
             Plan plan = new Plan();
-            Map<Charge, Long> timesMs = planClicks(plan, whole, nowMs, mayBackfill);
+            Map<Charge, Long> timesMs = planClicks(plan, whole, nowMs);
             if (plan.stores().values().stream().anyMatch(IdResend::isInvalid)) {
                 return onlyInvalid(plan, whole);
             }
@@ -253,7 +253,7 @@ public final class IdResend implements IdHistory.Seeker {
      * Adds each click of which the shard has no attempt. A duplicate is never stored, since it would move the end of its id's horizon.
      * Gives for each click the event time of its first attempt that the shard will have.
      */
-    private Map<Charge, Long> planClicks(Plan plan, IdOutcome whole, long nowMs, boolean mayBackfill) {
+    private Map<Charge, Long> planClicks(Plan plan, IdOutcome whole, long nowMs) {
         Map<Charge, Long> timesMs = new HashMap<>();
         for (StoredAttempt stored : keptAttempts) {
             long timeMs = stored.attempt().eventTimeMs();
@@ -265,10 +265,7 @@ public final class IdResend implements IdHistory.Seeker {
                     && whole.statusOf(row) == ItemStatus.ACCEPTED
                     && timesMs.putIfAbsent(Charge.of(click), click.eventTimeMs()) == null) {
                 boolean isOld = click.backfill() == null && click.validityAt(nowMs + MARGIN_MS) == ItemStatus.TOO_OLD;
-                plan.stores()
-                        .put(
-                                place,
-                                StampedRow.of(isOld && mayBackfill ? click.backfilledAs(BACKFILL_NAME) : click, nowMs));
+                plan.stores().put(place, StampedRow.of(isOld ? click.backfilledAs(BACKFILL_NAME) : click, nowMs));
             }
         });
         return timesMs;

@@ -28,13 +28,7 @@ record KeyCheck(ReplicaContext context, Ownership ownership) {
         return switch (request) {
             case OfKeys<?> ranged ->
                 whileTrue(() -> ownership.keys().equals(ranged.keys()), () -> handler.apply(ranged.request()));
-            case ReadStory _,
-                    ChangeReads.ReadChanges _,
-                    LookUpVerdicts _,
-                    LookUpClicks _,
-                    ResendStories _,
-                    RescuedAttempts _,
-                    RescuedVerdicts _ ->
+            case ReadStory _, ChangeReads.ReadChanges _, LookUpVerdicts _, LookUpClicks _, ResendStories _ ->
                 whileTrue(
                         () -> clickIds(request).stream().allMatch(ownership.keys()::containsClickId),
                         () -> handler.apply(request));

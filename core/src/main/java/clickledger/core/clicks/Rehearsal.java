@@ -108,7 +108,7 @@ public final class Rehearsal {
                 machine.takeRowCounts());
         ByteWriter rows = new ByteWriter(request.rows().length);
         rows.write(request.rows(), 0, request.rows().length);
-        ClickEntry entry = (ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, rows, true));
+        ClickEntry entry = (ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, rows));
         var _ = machine.apply(entry);
     }
 
@@ -144,7 +144,7 @@ public final class Rehearsal {
 
         @Override
         public void keep(RawSegment segment) {
-            segments.add(parts.archive().write(files, context.shard(), segment, null, true));
+            segments.add(parts.archive().write(files, context.shard(), segment, null));
         }
 
         @Override

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Valid attempts that a replica had to drop. Only an older release sends it, in place of {@link ResendStories}.
+ * Valid attempts that a replica had to drop. They travel in {@link ResendStories}.
  *
- * @param rows as {@link VarintRows}, or {@code asColumns} if any is backfilled
+ * @param rows {@code asColumns}, or as {@link VarintRows} in the files of {@code rescued/}
  * @param stampsMs the stamp that each had
  * @param committed whether they are known to have been committed. If not, they may have been
  */
@@ -23,10 +23,7 @@ public record RescuedAttempts(
         boolean committed,
         @Since(3) boolean asColumns) implements Request<Stored> {
     public static RescuedAttempts of(List<Attempt> attempts, long[] stampsMs, boolean committed) {
-        byte[] columns = AttemptRows.pack(attempts);
-        boolean asColumns = attempts.stream().anyMatch(attempt -> attempt.backfill() != null);
-        return new RescuedAttempts(
-                asColumns ? columns : VarintRows.of(new AttemptRows(columns)), stampsMs, committed, asColumns);
+        return new RescuedAttempts(AttemptRows.pack(attempts), stampsMs, committed, true);
     }
 
     public List<Attempt> toAttempts() {

@@ -6,7 +6,7 @@ import clickledger.core.replica.Request;
 import java.util.List;
 
 /**
- * Verdicts that a replica had to drop, in order. Only an older release sends it, in place of {@link ResendStories}.
+ * Verdicts that a replica had to drop, in order. They travel in {@link ResendStories}.
  *
  * @param committed whether they are known to have been committed. If not, they may have been
  */

@@ -5,14 +5,12 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.clicks.verdicts.VerdictStory;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Query;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -51,23 +49,13 @@ final class ResentRows {
                 })
                 .thenCompose(ids -> searches.sweep(Query.CLUSTER, ids).thenCompose(_ -> {
                     long nowMs = machine.stampMs();
-                    boolean mayBackfill = context.allows(FormatGate.BACKFILL);
                     return searches.run(
                             Query.CLUSTER,
                             _ -> ids.stream()
-                                    .map(id -> request.onlyCompares() ? id.compare() : id.plan(nowMs, mayBackfill))
+                                    .map(id -> request.onlyCompares() ? id.compare() : id.plan(nowMs))
                                     .toList());
                 }))
                 .thenCompose(plans -> carryOut(plans, rows.size()));
-    }
-
-    /** A node of 0.4.0 or before sends an id's rows piecemeal, and so they can be judged only if they are its log's last write. */
-    CompletableFuture<Stored> storeOfOlderRelease(List<ResendStories.Row> rows) {
-        return rows.stream().noneMatch(ResendStories.Row::committed)
-                ? store(new ResendStories(rows))
-                : CompletableFuture.failedFuture(new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        "this node needs a newer release to send these rows; upgrade it, and resend"));
     }
 
     /** Misses are not archived, so a lost history may have had one of any key. A log's last write alone shows no loss. */

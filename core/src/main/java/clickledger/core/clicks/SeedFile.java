@@ -18,10 +18,7 @@ import java.util.zip.CRC32C;
 public record SeedFile(FileRef file) {
     public static final String PREFIX = "seed-";
 
-    /**
-     * No file has this name. Release 0.4.0 takes a stand-in for the seed itself, so it must never find that seed's files. It then copies
-     * another replica's checkpoint.
-     */
+    /** No file has this name. */
     private static final String STAND_IN = "seed";
 
     /** Replicas of the parent may make different seeds, and each leader of the child may spread another. */
@@ -29,7 +26,7 @@ public record SeedFile(FileRef file) {
         this(new FileRef(PREFIX + sizeBytes + "-" + HexFormat.of().toHexDigits(crc32c), sizeBytes, crc32c));
     }
 
-    /** Nothing if the entry holds the seed itself. */
+    /** Nothing if the entry holds the seed itself, as those of format version 3 do. */
     static Optional<SeedFile> behind(Seed logged) {
         return logged.files().stream()
                 .filter(file -> file.name().equals(STAND_IN))

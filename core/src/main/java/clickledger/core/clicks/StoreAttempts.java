@@ -4,7 +4,6 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Request;
 
 /**
@@ -27,10 +26,6 @@ public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implemen
                 in.readBytes(),
                 in.readInt(),
                 new EntryDigest(in.fields().readSigned(), in.fields().readSigned()));
-    }
-
-    public StoreVarintRows asVarintRows() {
-        return new StoreVarintRows(VarintRows.of(new AttemptRows(rows)), count);
     }
 
     @Override

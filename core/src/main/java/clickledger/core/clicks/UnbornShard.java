@@ -3,7 +3,6 @@ package clickledger.core.clicks;
 import clickledger.core.clicks.archive.Majority;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Checkpoint;
@@ -160,12 +159,9 @@ final class UnbornShard implements Replica {
 
     /** The leader waits for its own copy too, since it is the one that will serve. */
     private CompletableFuture<Object> open(HandOver.Open open) {
-        boolean byFile = context.allows(FormatGate.SEED_FILE) || Wire.encode(open).length > context.maxEntryBytes();
-        HandOver.Inherit inherit = new HandOver.Inherit(open.parent(), open.seed(), true, byFile);
+        HandOver.Inherit inherit = new HandOver.Inherit(open.parent(), open.seed(), true, true);
         return Majority.of(context, node -> ask(node, inherit))
-                .thenCombine(
-                        copy(inherit),
-                        (_, _) -> byFile ? SeedFile.standInFor(context.spec(), open.seed()) : open.seed())
+                .thenCombine(copy(inherit), (_, _) -> SeedFile.standInFor(context.spec(), open.seed()))
                 .thenCompose(logged -> context.log(new HandOver.Open(open.parent(), logged)));
     }
 

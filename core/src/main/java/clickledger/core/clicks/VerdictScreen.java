@@ -34,7 +34,6 @@ final class VerdictScreen {
     /**
      * @param asSent whether they come from their sender, who may not retract a rule's void before it is given
      * @param outOfReach what {@link GapVoids} found
-     * @param tellsLostMisses whether all nodes know {@link Stored#MAY_HAVE_MISSED}
      */
     VerdictScreen(
             StoreVerdicts request,
@@ -42,8 +41,7 @@ final class VerdictScreen {
             VoidLookups.Result found,
             Set<String> outOfReach,
             Verdicts.Outlook stored,
-            QueuedWaits queued,
-            boolean tellsLostMisses) {
+            QueuedWaits queued) {
         stampMs = found.stampMs();
         List<Verdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
@@ -72,7 +70,7 @@ final class VerdictScreen {
                     statuses[place] = (id.hasVoid(verdict) ? ItemStatus.UNMATCHED : ItemStatus.NO_VOID).code();
                     id.assumeMiss(verdict);
                 } else if (onlyIfFound.contains(place) && !id.holdsRetraction(verdict) && id.mayHaveMissed(verdict)) {
-                    statuses[place] = tellsLostMisses ? Stored.MAY_HAVE_MISSED : ItemStatus.UNMATCHED.code();
+                    statuses[place] = Stored.MAY_HAVE_MISSED;
                     id.assumeDoubt(verdict);
                 } else if (asSent && request.needsRulesVoid(verdict) && !id.holdsKey(verdict)) {
                     statuses[place] = ItemStatus.NO_VOID.code();

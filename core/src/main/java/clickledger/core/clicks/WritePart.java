@@ -55,13 +55,8 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
         return switch (request) {
             case StoreAttempts store ->
                 attempts(store.rows()).stream().map(Attempt::clickId).toList();
-            case StoreVarintRows old -> clickIds(old.asColumns());
-            case RescuedAttempts store ->
-                store.toAttempts().stream().map(Attempt::clickId).toList();
             case StoreVerdicts store ->
                 store.verdicts().stream().map(Verdict::clickId).toList();
-            case RescuedVerdicts store ->
-                store.rows().stream().map(row -> row.verdict().clickId()).toList();
             case ResendStories store ->
                 store.rows().stream().map(row -> row.lost().clickId()).toList();
             default -> List.of();
@@ -72,14 +67,6 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
         return switch (write) {
             case StoreAttempts store ->
                 new StoreAttempts(AttemptRows.pack(at(places, attempts(store.rows()))), places.size());
-            case StoreVarintRows old -> ((StoreAttempts) only(old.asColumns(), places)).asVarintRows();
-            case RescuedAttempts store ->
-                RescuedAttempts.of(
-                        at(places, store.toAttempts()),
-                        places.stream()
-                                .mapToLong(place -> store.stampsMs()[place])
-                                .toArray(),
-                        store.committed());
             case StoreVerdicts store ->
                 new StoreVerdicts(
                         at(places, store.verdicts()),
@@ -88,7 +75,6 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
                                 .filter(place -> place >= 0)
                                 .toList(),
                         store.onlyIfNew());
-            case RescuedVerdicts store -> new RescuedVerdicts(at(places, store.rows()), store.committed());
             case ResendStories store -> new ResendStories(at(places, store.rows()), store.onlyCompares());
             default -> throw new IllegalArgumentException(write + " is no write");
         };

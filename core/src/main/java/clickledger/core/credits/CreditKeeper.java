@@ -11,7 +11,6 @@ import clickledger.core.credits.CreditRequests.Store;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
@@ -67,7 +66,7 @@ public final class CreditKeeper implements Concern {
     private final FairQueue queries;
     private @Nullable Recounting lastRecount;
 
-    /** The latest cut that this replica has passed as leader. Those from before the end of an upgrade are not in the log. */
+    /** The latest cut that this replica has passed as leader. Those from before format version 3 are not in the log. */
     private long passedCutMs = Long.MIN_VALUE;
 
     public CreditKeeper(ControlContext control, byte @Nullable [] saved, ClusterClock clock) {
@@ -99,9 +98,7 @@ public final class CreditKeeper implements Concern {
     public CompletableFuture<Boolean> cut(int period) {
         pass(period);
         long cutMs = context.spec().calendar().cutMs(period);
-        boolean needsEntry = store.book().isUnused()
-                ? context.allows(FormatGate.CREDITS)
-                : store.book().floorMs() < cutMs;
+        boolean needsEntry = store.book().isUnused() || store.book().floorMs() < cutMs;
         CompletableFuture<?> logged = needsEntry ? control.propose(new Cut(cutMs)) : completedFuture(Done.DONE);
         return logged.thenApply(_ -> store.book().endNumber() > 1);
     }
@@ -244,14 +241,6 @@ public final class CreditKeeper implements Concern {
                     unbilled,
                     store.read(context.loop()::blocking, book -> CreditRecount.of(book, calendar, map, request)));
         }
-        return lastRecount.result().thenApply(recounted -> {
-            if (recounted.repeats() != null && !context.allows(FormatGate.REVERSED_REPEATS)) {
-                throw new Refusal(
-                        Refusal.Code.CONFLICT,
-                        "credit entry " + recounted.repeats().getFirst()
-                                + " repeats a credit_id, and is reversed once you finish the upgrade");
-            }
-            return recounted;
-        });
+        return lastRecount.result();
     }
 }

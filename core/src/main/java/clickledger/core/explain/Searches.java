@@ -15,7 +15,6 @@ import clickledger.core.explain.Search.Burst;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.explain.Search.ClickSums;
 import clickledger.core.explain.Search.VerdictRows;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
@@ -74,10 +73,7 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
             case Search.SumClicks sum ->
                 afterBarrier(sum.filter(), () -> {
                     Predicate<Attempt> isVoid = sum.voidApart() ? voidNow() : _ -> false;
-                    ToIntFunction<StoredAttempt> periodsLate =
-                            sum.voidApart() && context.allows(FormatGate.PREVIEW_BY_BILLING_PERIOD)
-                                    ? this::periodsLate
-                                    : _ -> 0;
+                    ToIntFunction<StoredAttempt> periodsLate = sum.voidApart() ? this::periodsLate : _ -> 0;
                     return rows -> sums(rows, sum, isVoid, periodsLate);
                 });
             case Search.SelectVerdicts select ->

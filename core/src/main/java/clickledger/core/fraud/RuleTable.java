@@ -5,7 +5,6 @@ import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.Outcome;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.io.Wire;
 import clickledger.core.mending.ReviewRules;
@@ -158,7 +157,10 @@ public final class RuleTable implements Concern {
         return switch (request) {
             case RuleRequests.Create create ->
                 log(nowMs -> new Requested(new Created(
-                        create.key(), create.terms(), new Act(nowMs, create.by()), newSalt(create, nowMs))));
+                        create.key(),
+                        create.terms(),
+                        new Act(nowMs, create.by()),
+                        RuleVerdictIds.newSalt(create.key(), nowMs))));
             case RuleRequests.Retract retract ->
                 log(nowMs -> new Retracted(retract.id(), new Act(nowMs, retract.by()), retract.reasons()));
             case RuleRequests.AdoptVoids(long id) -> propose(new Adopted(id));
@@ -215,10 +217,6 @@ public final class RuleTable implements Concern {
 
     private CompletableFuture<Rule> log(LongFunction<Entry> entryAt) {
         return control.read(() -> entryAt.apply(clock.nowMsOrRefuse())).thenCompose(this::propose);
-    }
-
-    private @Nullable String newSalt(RuleRequests.Create create, long nowMs) {
-        return control.replica().allows(FormatGate.RULE_SALT) ? RuleVerdictIds.newSalt(create.key(), nowMs) : null;
     }
 
     /** The retracted rules that may share clicks with these terms. A preview would leave out the clicks that one still has void. */

@@ -6,7 +6,6 @@ import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.LookUpVerdicts;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
@@ -79,10 +78,8 @@ final class SentOutbox {
                         shard, clicks.stream().map(click -> voidOf(rule, click)).toList())
                 .thenCompose(answer -> {
                     inDoubt |= answered(clicks, answer, ItemStatus.ACCEPTED).size() < clicks.size();
-                    boolean mayVoidAgain =
-                            rule.retracted() == null && logs.context().allows(FormatGate.RULE_ROUNDS);
                     List<ClickKey> retracted =
-                            mayVoidAgain ? answered(clicks, answer, ItemStatus.RETRACTED) : List.of();
+                            rule.retracted() == null ? answered(clicks, answer, ItemStatus.RETRACTED) : List.of();
                     return withdrawnByRule(logs, rule, shard, retracted, new ArrayList<>());
                 })
                 .thenApply(own -> {

@@ -5,8 +5,8 @@ package clickledger.core.io;
  * them raises it. A release reads every version up to its newest.
  */
 public final class FormatVersion {
-    /** Version 1 is only read. It has no room for what several promises rest on. */
-    public static final int OLDEST_WRITTEN = 2;
+    /** Older versions are only read. A cluster leaves them with all its nodes stopped. */
+    public static final int OLDEST_WRITTEN = 4;
 
     private FormatVersion() {}
 

@@ -3,7 +3,6 @@ package clickledger.core.sealing;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -87,11 +86,7 @@ final class Recounter {
             turnTo(finishedOn);
         }
         finishedOn = NO_NODE;
-        Recounting.Recount request = new Recounting.Recount(
-                shard,
-                period,
-                context.allows(FormatGate.SOURCES),
-                toAvoid != null && context.allows(FormatGate.BORROWED_INDEXES));
+        Recounting.Recount request = new Recounting.Recount(shard, period, true, toAvoid != null);
         askThoseLeft(request);
         CompletableFuture<Recounting.Progress> answer = call(request, POLL_TIMEOUT_MS);
         int asked = node;

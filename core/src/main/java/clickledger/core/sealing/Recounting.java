@@ -32,7 +32,7 @@ public final class Recounting {
     @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
-    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} asks for the table by source, and the attempts that were too old.
+    /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} is always true.
      * With {@code ownIndexes} it fails if it has used an index that another node made. */
     @Format("recount.run")
     public record Recount(

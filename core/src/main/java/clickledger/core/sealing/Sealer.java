@@ -176,13 +176,6 @@ final class Sealer {
                         Refusal.Code.CONFLICT, "comparing again, after " + differing.size() + " partitions differed");
             });
         }
-        if (recounts.values().stream()
-                        .map(result -> result.archive().sources() == null)
-                        .distinct()
-                        .count()
-                > 1) {
-            throw new Refusal(Refusal.Code.CONFLICT, "recounting again, since the upgrade was finished meanwhile");
-        }
         adjuster.overruleAllBut(recounts);
         return basis.requireKept(chain)
                 .thenCompose(_ -> each(recounters, recounter -> {

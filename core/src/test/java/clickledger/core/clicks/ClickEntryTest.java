@@ -7,6 +7,7 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
@@ -14,11 +15,11 @@ import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.VarintRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ClickEntryTest {
@@ -32,29 +33,39 @@ class ClickEntryTest {
         027700000051d00f010102010376320363300008616e616c797374020376310363300666c3a4726d08616e616c7973740abc0f01
         0111f3200590a10f0203045107d20f0200d8040203e0c5080112010111f3200590a10f""";
 
+    private static final Links NO_LINKS = new Links(new TreeMap<>());
+
     private final ByteWriter attempts = new ByteWriter(0);
 
     @Test
-    void writesKeepTheirBytes() {
-        Writes writes = writes(new Boundaries(new int[] {0, 65_536}, true, false), new EntryDigest(-1, Long.MIN_VALUE));
+    void writesOfFormatVersion1AreRead() {
+        Writes writes =
+                writes(new Boundaries(new int[] {0, 65_536}, true, false), new EntryDigest(-1, Long.MIN_VALUE), null);
 
-        byte[] bytes = ClickEntry.encode(writes, attempts, false);
-
-        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(VERSION_1.replace("\n", ""));
-        assertThat(((ClickEntry) ClickEntry.decode(bytes)).writes())
+        assertThat(((ClickEntry) ClickEntry.decode(HexFormat.of().parseHex(VERSION_1.replace("\n", "")))).writes())
                 .usingRecursiveComparison()
                 .isEqualTo(writes);
     }
 
     @Test
+    void writesKeepTheirBytes() {
+        Writes writes = writes(
+                new Boundaries(new int[] {0, 65_536}, true, false), new EntryDigest(-1, Long.MIN_VALUE), NO_LINKS);
+
+        // The version, the length, and at the end the number of links.
+        assertThat(HexFormat.of().formatHex(ClickEntry.encode(writes, attempts)))
+                .isEqualTo(VERSION_1.replace("\n", "").replace("730100000062", "730400000063") + "00");
+    }
+
+    @Test
     void countsOfRowsComeBack() {
-        Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2));
+        Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2), NO_LINKS);
         RowCounts counts = new RowCounts(0, 300);
         Writes writes = new Writes(
                 plain.boundaries(), plain.digest(), 1, true, plain.verdicts(), new long[0], plain.findings(), counts);
         attempts.writeByte(7);
 
-        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts, true)))
+        assertThat(((ClickEntry) ClickEntry.decode(ClickEntry.encode(writes, attempts)))
                         .writes()
                         .summed())
                 .isEqualTo(counts);
@@ -64,14 +75,14 @@ class ClickEntryTest {
     void writesOf020GainADigestAndAreMarked() {
         Attempt attempt = new Attempt("c1", 17, 4211, 900, 250_000, "pub-88");
         byte[] rows = AttemptRows.pack(List.of(attempt));
-        byte[] old = HexFormat.of()
-                .parseHex(OF_020.replace("\n", "") + HexFormat.of().formatHex(VarintRows.of(new AttemptRows(rows))));
+        byte[] old = HexFormat.of().parseHex(OF_020.replace("\n", "") + "02633111f320840790a10f077075622d3838");
 
         byte[] migrated = Migration.entry(ShardId.click(0), old);
 
-        attempts.write(rows, 0, rows.length);
-        Writes expected = writes(new Boundaries(new int[0], false, true), EntryDigest.of(new AttemptRows(rows)));
-        assertThat(migrated).isEqualTo(ClickEntry.encode(expected, attempts, false));
+        Writes expected = writes(new Boundaries(new int[0], false, true), EntryDigest.of(new AttemptRows(rows)), null);
+        assertThat(((ClickEntry) ClickEntry.decode(migrated)).writes())
+                .usingRecursiveComparison()
+                .isEqualTo(expected);
         assertThat(Migration.entry(ShardId.click(0), migrated)).isEqualTo(migrated);
         AttemptRows read = ((ClickEntry) ClickEntry.decode(migrated)).attempts();
         assertThat(read.next()).isTrue();
@@ -91,13 +102,13 @@ class ClickEntryTest {
         assertThat(Boundaries.STEP % AttemptColumns.CAPACITY).isZero();
     }
 
-    private static Writes writes(Boundaries boundaries, EntryDigest digest) {
+    private static Writes writes(Boundaries boundaries, EntryDigest digest, Links links) {
         Verdict retraction = new Verdict("v2", "c0", Verdict.Action.RETRACT, null, null, "analyst", null, null, 1);
         Verdict verdict = new Verdict("v1", "c0", Verdict.Action.VOID, "färm", 5L, "analyst", null, null, 1);
         List<Writes.Found> found = List.of(new Writes.Found(1, new Charge(17, 4211, 5, 250_000), 0));
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(retraction, verdict), 990, found);
         Repeats repeats = new Repeats(new int[] {0, 300}, new int[] {-2, 70_000}, new int[] {9});
-        IdDecisions findings = new IdDecisions(81, 7, 1001, repeats, found, null);
+        IdDecisions findings = new IdDecisions(81, 7, 1001, repeats, found, links);
         return new Writes(boundaries, digest, 1000, true, List.of(group), new long[] {3, 4}, findings, RowCounts.NONE);
     }
 }

@@ -68,15 +68,15 @@ class AttemptRowsTest {
         Attempt second = new Attempt("c", 20, 4211, 1_800_000_000_255L, 250_000, "pq");
         String id = "000194f6c25f0a4c539d516f1f0c7b2a11";
 
-        assertThat(HexFormat.of().formatHex(VarintRows.of(new AttemptRows(AttemptRows.pack(List.of(first))))))
-                .isEqualTo(id + "11" + "f320" + "80a0f1c2b134" + "90a10f" + "0270");
+        byte[] asRow = HexFormat.of().parseHex(id + "11" + "f320" + "80a0f1c2b134" + "90a10f" + "0270");
+        assertThat(VarintRows.toBlocks(asRow, 0)).isEqualTo(AttemptRows.pack(List.of(first)));
         assertThat(HexFormat.of().formatHex(AttemptRows.pack(List.of(first, second))))
                 .isEqualTo("0100130101" + "1102" + "f32000" + "80a0f1c2b13408" + "90a10f00" + "0201" + "0c" + "00ff"
                         + "02" + "7071" + id + "0163");
     }
 
     @Test
-    void joinedBatchesOfAnyShapeComeBackByRowsByRunsAndThroughTheOldForm() {
+    void joinedBatchesOfAnyShapeComeBackByRowsAndByRuns() {
         AttemptPacker packer = new AttemptPacker();
         for (int seed = 0; seed < 600; seed++) {
             Random random = new Random(seed);
@@ -91,15 +91,10 @@ class AttemptRowsTest {
                 attempts.addAll(batch);
             }
             AttemptRows rows = new AttemptRows(joined.toArray());
-            byte[] old = VarintRows.of(rows.again());
 
             assertThat(rows.count()).isEqualTo(attempts.size());
-            assertThat(rows.plainBytes()).as("seed %d", seed).isGreaterThanOrEqualTo(old.length);
             assertThat(inAnyOrder(rows.again(), random)).as("seed %d", seed).isEqualTo(attempts);
             assertThat(byColumns(rows)).as("seed %d", seed).isEqualTo(attempts);
-            assertThat(byColumns(new AttemptRows(VarintRows.toBlocks(old, 0))))
-                    .as("seed %d", seed)
-                    .isEqualTo(attempts);
         }
     }
 

@@ -5,7 +5,6 @@ import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.outbox.HoldBatches;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Wire;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Futures;
@@ -128,10 +127,6 @@ public final class BackupRoutes {
         Lease lease = call.json(Lease.class);
         long forMs = millisOf(lease.seconds());
         long index = Values.required("index", lease.index());
-        if (!node.allows(FormatGate.LEASED_FILES)) {
-            throw new Refusal(
-                    Refusal.Code.CONFLICT, "replicas keep no files for a backup until the upgrade is finished");
-        }
         return replica(call).lease(index, forMs).thenApply(_ -> lease);
     }
 

@@ -10,7 +10,6 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.ReplicaReport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Partitions;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
@@ -166,18 +165,11 @@ public final class NodeRoutes {
         }
         return read().thenCompose(roster -> {
             boolean skips = afterId > roster.lastId();
-            if (skips && !roster.allows(FormatGate.SKIPPED_NODE_IDS)) {
-                throw Problem.conflict(
-                        "the cluster has forgotten node " + afterId + "; finish the upgrade before adding one");
-            }
             List<RosterChange.Add> numbered =
                     adds.stream().map(add -> skips ? add.after(afterId) : add).toList();
             Integer shards = asked.clickShards();
             if (adds.size() == 1 && shards == null) {
                 return audited(call, numbered.getFirst(), asked.version());
-            }
-            if (!roster.allows(FormatGate.SEVERAL_NEW_NODES)) {
-                throw Problem.conflict("until the upgrade is finished, add one node at a time, and no shards");
             }
             if (shards != null) {
                 long active = Stream.concat(

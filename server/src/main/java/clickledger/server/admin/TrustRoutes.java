@@ -1,9 +1,6 @@
 package clickledger.server.admin;
 
 import clickledger.cluster.host.Doubts;
-import clickledger.cluster.members.ReleaseReport;
-import clickledger.core.io.FormatGate;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Call;
@@ -68,16 +65,6 @@ public record TrustRoutes(NodeServices node) {
     }
 
     private <R> CompletableFuture<R> ask(int id, Request<R> request) {
-        return node.shards()
-                .callNode(id, new ReleaseReport.Read(), NodeServices.READ_TIMEOUT_MS)
-                .thenCompose(release -> {
-                    if (!release.speaks(FormatGate.WORD_FOR_ONE_RUN)) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "node " + id + " runs release " + release.release()
-                                        + ", which can't tell for which run a word is; upgrade it first");
-                    }
-                    return node.shards().callNode(id, request, NodeServices.READ_TIMEOUT_MS);
-                });
+        return node.shards().callNode(id, request, NodeServices.READ_TIMEOUT_MS);
     }
 }

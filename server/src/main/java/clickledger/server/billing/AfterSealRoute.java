@@ -2,7 +2,6 @@ package clickledger.server.billing;
 
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.PeriodReads.LaterChange;
@@ -18,7 +17,6 @@ import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
-import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -120,9 +118,6 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
     private CompletableFuture<AfterSeal> read(Call call) {
         ReadLaterChanges asked =
                 new ReadLaterChanges(call.id("advertiser"), call.optionalId("ad_id"), call.period("period"));
-        if (!node.allows(FormatGate.PERIOD_READS)) {
-            throw Problem.conflict("changes after a seal can't be read until the upgrade is finished");
-        }
         return seals.of(asked.day())
                 .thenCompose(seal -> find(call, asked, seal))
                 .thenCompose(found -> invoices(call, found).thenApply(invoices -> view(found, invoices)));
@@ -148,12 +143,7 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
         long lastSealed =
                 sealed == null ? 0 : sealed.firstNumber() + sealed.sum().count() - 1;
         CreditRequests.ListEntries later = new CreditRequests.ListEntries(
-                call.caller().name(),
-                asked.advertiserId(),
-                null,
-                lastSealed,
-                CREDITS_A_PAGE,
-                node.allows(FormatGate.REVERSED_REPEATS));
+                call.caller().name(), asked.advertiserId(), null, lastSealed, CREDITS_A_PAGE, true);
         return CreditPage.forEach(node.forCall(call), later, entry -> {
                     Credit credit = entry.credit();
                     if (Objects.equals(credit.servicePeriod(), asked.day())

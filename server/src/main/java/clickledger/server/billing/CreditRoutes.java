@@ -3,7 +3,6 @@ package clickledger.server.billing;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
@@ -11,7 +10,6 @@ import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
-import clickledger.server.http.Problem;
 import clickledger.server.http.Route;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -99,9 +97,6 @@ public final class CreditRoutes {
         long after = Math.max(
                 given == null || given.equals("0") ? 0 : call.id(AFTER.name()),
                 CreditPage.numberOf(call.optionalText(Parameter.CURSOR.name())));
-        if (!node.allows(FormatGate.CREDITS)) {
-            throw Problem.conflict("credits can't be read until the upgrade is finished");
-        }
         BillingCalendar calendar = node.spec().calendar();
         Caller caller = call.caller();
         Predicate<CreditEntry> isWanted = entry -> entry.number() > after

@@ -1,6 +1,5 @@
 package clickledger.server.billing;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.ByShard;
@@ -60,9 +59,6 @@ public final class FeedRoute {
         Long sinceMs = call.optionalTimeMs("since");
         if (cursor != null) {
             return CompletableFuture.completedFuture(FeedCursor.of(cursor));
-        }
-        if (sinceMs != null && !node.allows(FormatGate.FEED_SINCE)) {
-            throw Problem.conflict("the feed takes no since until the upgrade is finished");
         }
         ByShard<CompletableFuture<String>> places = ByShard.of(
                 node.shardMap().ledgerShards(),

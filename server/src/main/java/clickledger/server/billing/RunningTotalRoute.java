@@ -1,7 +1,6 @@
 package clickledger.server.billing;
 
 import clickledger.core.credits.CreditRequests;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.PeriodReads.Bills;
@@ -88,9 +87,6 @@ public record RunningTotalRoute(NodeServices node) {
         long top = Objects.requireNonNullElse(call.optionalId(TOP.name()), (long) DEFAULT_TOP);
         if (top > MAX_TOP) {
             throw Problem.invalid("top is " + top + "; it may be at most " + MAX_TOP);
-        }
-        if (!node.allows(FormatGate.PERIOD_READS)) {
-            throw Problem.conflict("a running total can't be read until the upgrade is finished");
         }
         NodeServices reader = node.forCall(call);
         TallyPeriod first = new TallyPeriod(period, (int) top, null);

@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * A place in each ledger shard's list of one day's spend. The places are packed, since a cursor travels in the request line.
  *
- * @param isMarked whether each place has a mark. Release 0.4.0 knows no such cursor
+ * @param isMarked whether each place has a mark. A cursor from before format version 4 has none
  */
 record SpendCursor(
         String clusterId,
@@ -60,16 +60,10 @@ record SpendCursor(
         }
     }
 
-    static SpendCursor of(String clusterId, int day, List<Position> positions, boolean isMarked) {
+    static SpendCursor of(String clusterId, int day, List<Position> positions) {
         ByteWriter packed = new ByteWriter(positions.size());
-        for (Position position : positions) {
-            if (isMarked) {
-                position.write(packed);
-            } else {
-                position.place().write(packed);
-            }
-        }
-        return new SpendCursor(clusterId, day, packed.toArray(), isMarked);
+        positions.forEach(position -> position.write(packed));
+        return new SpendCursor(clusterId, day, packed.toArray(), true);
     }
 
     ByShard<Position> positions() {

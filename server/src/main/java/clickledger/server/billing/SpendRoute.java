@@ -1,7 +1,6 @@
 package clickledger.server.billing;
 
 import clickledger.core.io.Cursors;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.SpendReads.ReadSpend;
 import clickledger.core.ledger.SpendReads.Spend;
@@ -80,9 +79,6 @@ public final class SpendRoute {
         int day = call.period("day");
         int limit = call.limit();
         ByShard<Position> places = places(call, day);
-        if (!node.allows(FormatGate.SPEND)) {
-            throw Problem.conflict("spend can't be read until the upgrade is finished");
-        }
         List<ShardId> shards = places.shards(ShardId.Kind.LEDGER);
         int behind =
                 (int) places.values().stream().filter(Position::isWithinPublish).count();
@@ -145,10 +141,8 @@ public final class SpendRoute {
         }
         long watermarkMs =
                 answers.values().stream().mapToLong(Spend::watermarkMs).min().orElseThrow();
-        boolean isMarked = node.allows(FormatGate.MARKED_CURSORS)
-                || places.values().stream().anyMatch(place -> place.seen().digest() != 0);
         String cursor =
-                Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next, isMarked)));
+                Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next)));
         return new SpendPage(ads, cursor, caughtUp, caughtUp ? Instant.ofEpochMilli(watermarkMs) : null);
     }
 

@@ -1,6 +1,5 @@
 package clickledger.server.counts;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
@@ -11,7 +10,6 @@ import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
-import clickledger.server.http.Values;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,9 +44,6 @@ public final class LedgerQueries {
             NodeServices node, Call call, AskedRange asked, @Nullable Long adId, Page page) {
         long advertiserId = call.id("advertiser");
         CountReads.Step step = step(call);
-        if (step == CountReads.Step.MONTH || !asked.isBillingZone()) {
-            requireUpgrade(node, "counts can't be read by month or in another zone");
-        }
         return node.forCall(call)
                 .askLedger(
                         advertiserId,
@@ -94,7 +89,6 @@ public final class LedgerQueries {
             throw Problem.invalid(
                     "ads are listed by hour, day or month; for minutes, read one ad's counts, or the ledger");
         }
-        requireUpgrade(node, "ads can't be listed by " + Values.nameOf(step));
         return node.forCall(call)
                 .askLedger(
                         advertiserId,
@@ -128,11 +122,5 @@ public final class LedgerQueries {
 
     static CountReads.Step step(Call call) {
         return call.choice(STEP.name(), CountReads.Step.MINUTE);
-    }
-
-    private static void requireUpgrade(NodeServices node, String refusal) {
-        if (!node.allows(FormatGate.CALENDAR_READS)) {
-            throw Problem.conflict(refusal + " until the upgrade is finished");
-        }
     }
 }

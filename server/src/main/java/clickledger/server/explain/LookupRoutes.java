@@ -5,9 +5,7 @@ import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.explain.LookUpVerdicts;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.Role;
 import clickledger.server.explain.StoryRoutes.StoredVerdict;
@@ -137,7 +135,6 @@ public record LookupRoutes(NodeServices node) {
                 .map(StoryRoutes::wellFormed)
                 .distinct()
                 .toList();
-        requireUpgrade(FormatGate.VERDICT_LOOKUP, "GET /v1/verdicts");
         return askOwners(call, clickIds, id -> id, LookUpVerdicts::new).thenApply(answers -> {
             Map<String, VerdictsOfId> found = new HashMap<>();
             answers.forEach(answer -> answer.ids().forEach(read -> found.put(read.clickId(), VerdictsOfId.of(read))));
@@ -153,10 +150,6 @@ public record LookupRoutes(NodeServices node) {
                 .stream()
                 .map(LookupRoutes::checked)
                 .toList();
-        requireUpgrade(FormatGate.CLICK_LOOKUP, "GET /v1/clicks");
-        if (names.stream().anyMatch(name -> name.advertiserId() != null)) {
-            requireUpgrade(FormatGate.LOOKUP_BY_ADVERTISER, "GET /v1/clicks, or give no advertiser_id");
-        }
         return askOwners(call, names.stream().distinct().toList(), LookUpClicks.Name::clickId, LookUpClicks::new)
                 .thenApply(answers -> inOrder(names, answers));
     }
@@ -189,12 +182,6 @@ public record LookupRoutes(NodeServices node) {
             throw Problem.invalid(field + " must list 1 to " + MAX_IDS + " ids");
         }
         return given;
-    }
-
-    private void requireUpgrade(FormatGate gate, String otherRoute) {
-        if (!node.allows(gate)) {
-            throw new Refusal(Refusal.Code.CONFLICT, "until the upgrade is finished, read each id with " + otherRoute);
-        }
     }
 
     /** A shard that is away holds up only its own ids, so this fails only if no shard answers. It completes off the network threads. */

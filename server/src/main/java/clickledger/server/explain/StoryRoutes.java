@@ -4,7 +4,6 @@ import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
 import clickledger.core.model.ItemStatus;
@@ -66,32 +65,31 @@ public final class StoryRoutes {
     }
 
     /**
-     * The verdicts on a click id. The two counts include voids that are not listed, and are null until an upgrade is finished.
+     * The verdicts on a click id. The two counts include voids that are not listed.
      *
      * @param unlistedVoids the event times of the clicks on which a void stands that is not in the list
-     * @param listsRepeats false once the id has so many verdicts that repeats are left out; null like the counts
+     * @param listsRepeats false once the id has so many verdicts that repeats are left out
      */
     record VerdictList(
             String clickId,
             List<ListedVerdict> verdicts,
             List<Instant> unlistedVoids,
-            @Nullable Long standingVoids,
-            @Nullable Long waitingVoids,
-            @Nullable Boolean listsRepeats) {
+            long standingVoids,
+            long waitingVoids,
+            boolean listsRepeats) {
         static VerdictList of(String clickId, ClickStory read) {
-            VoidStates voids = read.voids();
+            VoidStates voids = Objects.requireNonNull(read.voids());
             return new VerdictList(
                     clickId,
                     read.verdicts().stream()
-                            .map(stored -> new ListedVerdict(
-                                    StoredVerdict.of(stored), voids == null ? null : voids.stateOf(stored)))
+                            .map(stored -> new ListedVerdict(StoredVerdict.of(stored), voids.stateOf(stored)))
                             .toList(),
                     Objects.requireNonNull(read.unlistedVoidsMs()).stream()
                             .map(Instant::ofEpochMilli)
                             .toList(),
-                    voids == null ? null : voids.standing(),
-                    voids == null ? null : voids.waitingVoids(read.verdicts()),
-                    voids == null ? null : voids.tellsRepeats());
+                    voids.standing(),
+                    voids.waitingVoids(read.verdicts()),
+                    voids.tellsRepeats());
         }
     }
 
@@ -197,7 +195,7 @@ public final class StoryRoutes {
     private CompletableFuture<VerdictList> verdicts(Call call) {
         String clickId = clickId(call);
         return node.forCall(call)
-                .askOwner(clickId, new ReadStory(clickId, null, true, node.allows(FormatGate.VOID_STATES)))
+                .askOwner(clickId, new ReadStory(clickId, null, true, true))
                 .thenApplyAsync(read -> VerdictList.of(clickId, read), RenderPool.EXECUTOR);
     }
 

@@ -4,7 +4,6 @@ import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.explain.Search;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.OfKeys;
@@ -22,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class RawClickRoutes {
 
     private final NodeServices node;
 
-    /** {@code status} is {@code click} or {@code duplicate}. Only a click can be void; that is null until an upgrade is finished. */
+    /** {@code status} is {@code click} or {@code duplicate}. Only a click can be void. */
     record RawClick(
             String clickId,
             Id advertiserId,
@@ -52,16 +52,16 @@ public final class RawClickRoutes {
             @Nullable String source,
             Instant receivedAt,
             Decision status,
-            @JsonProperty("void") @Nullable Boolean isVoid) {
+            @JsonProperty("void") boolean isVoid) {
 
         static List<RawClick> of(Search.Attempts found) {
-            Set<Long> voided = found.voidPositions() == null ? null : Set.copyOf(found.voidPositions());
+            Set<Long> voided = Set.copyOf(Objects.requireNonNull(found.voidPositions()));
             return found.attempts().stream()
-                    .map(row -> of(row, voided == null ? null : voided.contains(row.position())))
+                    .map(row -> of(row, voided.contains(row.position())))
                     .toList();
         }
 
-        private static RawClick of(StoredAttempt row, @Nullable Boolean isVoid) {
+        private static RawClick of(StoredAttempt row, boolean isVoid) {
             return new RawClick(
                     row.attempt().clickId(),
                     new Id(row.attempt().advertiserId()),
@@ -139,8 +139,8 @@ public final class RawClickRoutes {
         if (at.isEnd(map) || page.wantedRows() == 0 || searchesLeft == 0) {
             return CompletableFuture.completedFuture(new RawClicks(page.rows, at.encode(map)));
         }
-        Search.SelectAttempts search = new Search.SelectAttempts(
-                filter, at.position(), Long.MAX_VALUE, page.wantedRows(), node.allows(FormatGate.VOID_STATES));
+        Search.SelectAttempts search =
+                new Search.SelectAttempts(filter, at.position(), Long.MAX_VALUE, page.wantedRows(), true);
         ShardId shard = ShardId.click(at.shard());
         return node.forCall(call)
                 .ask(shard, OfKeys.in(map, shard, search))

@@ -10,7 +10,6 @@ import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleRequests.PeriodShare;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.io.Cursors;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
@@ -179,10 +178,6 @@ public final class RuleRoutes {
         Rule.Reasons reasons =
                 call.body().length() == 0 ? Rule.Reasons.NONE : RuleTermsReader.reasons(call.json(JsonNode.class));
         boolean hasReasons = !reasons.equals(Rule.Reasons.NONE);
-        if (hasReasons && !node.allows(FormatGate.RETRACTION_REASONS)) {
-            throw Problem.conflict(
-                    "a retraction can't keep a reason until the upgrade is finished; finish it, or give none");
-        }
         return ask(new RuleRequests.Retract(ruleId, call.caller().name(), hasReasons ? reasons : null))
                 .thenApply(rule -> {
                     if (hasReasons
@@ -201,9 +196,6 @@ public final class RuleRoutes {
         String groupBy = call.optionalText("group_by");
         if (groupBy != null && !groupBy.equals("source")) {
             throw new Refusal(Refusal.Code.INVALID, "group_by must be source");
-        }
-        if (groupBy != null && !node.allows(FormatGate.SOURCES)) {
-            throw new Refusal(Refusal.Code.CONFLICT, "a preview by source needs the upgrade to be finished");
         }
         return node.shards()
                 .callLeader(
@@ -321,11 +313,7 @@ public final class RuleRoutes {
                 .exceptionally(_ -> Map.of());
     }
 
-    private RuleTerms terms(Call call) {
-        RuleTerms terms = RuleTermsReader.read(call.json(JsonNode.class));
-        if (terms.filter().backfill() != null && !node.allows(FormatGate.BACKFILL)) {
-            throw Problem.conflict("there are no backfills until the upgrade is finished");
-        }
-        return terms;
+    private static RuleTerms terms(Call call) {
+        return RuleTermsReader.read(call.json(JsonNode.class));
     }
 }

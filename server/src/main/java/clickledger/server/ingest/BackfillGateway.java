@@ -1,19 +1,15 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.PreviewBackfill;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.NearTimes;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.OfKeys;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -40,7 +36,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 
 /** The routes that take old clicks with their true times. They work on a thread of their own, so that no ordinary click waits for them. */
 public final class BackfillGateway {
@@ -118,10 +113,6 @@ public final class BackfillGateway {
 
     private CompletableFuture<Outcome> take(Call call, boolean preview) {
         String name = Values.backfillName("name", Values.required("name", call.optionalText("name")));
-        if (!node.allows(FormatGate.BACKFILL)) {
-            throw Problem.conflict(
-                    "clicks can't be backfilled until the upgrade is finished; run clickledger upgrade finish");
-        }
         requireRoom();
         call.noteForAudit("backfill " + name);
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
@@ -183,24 +174,7 @@ public final class BackfillGateway {
 
         private CompletableFuture<Stored> ask(ShardId shard, StoreAttempts message, long timeoutMs) {
             Request<Stored> request = preview ? OfKeys.in(map, shard, new PreviewBackfill(message.rows())) : message;
-            Supplier<CompletableFuture<Stored>> ask = () -> node.shards().callLeader(shard, request, timeoutMs);
-            return preview || node.allows(FormatGate.NOTICE_BY_SHARD) ? ask.get() : withNotice(message, ask);
-        }
-
-        /** A leader of release 0.4.0 gives none, and stores the rows even if the time has leapt past this one. */
-        private CompletableFuture<Stored> withNotice(StoreAttempts message, Supplier<CompletableFuture<Stored>> store) {
-            Supplier<CompletableFuture<BackfillNotice>> give =
-                    () -> BackfillNotice.give(node.shards(), new AttemptRows(message.rows()));
-            return give.get()
-                    .thenCompose(notice -> store.get()
-                            .thenCompose(stored -> notice.covers(stored.stampMs())
-                                    ? CompletableFuture.completedFuture(stored)
-                                    : give.get().thenApply(_ -> stored).exceptionally(failure -> {
-                                        throw new Refusal(
-                                                Refusal.Code.UNKNOWN,
-                                                String.valueOf(
-                                                        Refusal.of(failure).getMessage()));
-                                    })));
+            return node.shards().callLeader(shard, request, timeoutMs);
         }
 
         private List<WriteAnswer.ItemResult> results(ClickPart part, List<Attempt> rows, Stored stored) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -111,10 +110,6 @@ public final class CreditGateway {
     }
 
     private CompletableFuture<Sending> take(Call call, boolean preview) {
-        if (!node.allows(FormatGate.CREDITS)) {
-            throw Problem.conflict(
-                    "credits can't be sent until the upgrade is finished; run clickledger upgrade finish");
-        }
         requireRoom();
         String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
         BodyFormat format = BodyFormat.of(contentType);

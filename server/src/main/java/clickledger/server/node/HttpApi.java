@@ -126,7 +126,7 @@ public final class HttpApi implements AutoCloseable {
     private static List<Route> routeTable(NodeServices node, TokenCache tokens, List<Route> moreRoutes) {
         SealCache seals = new SealCache(node);
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new Gateway(node.spec(), node.shards(), node.transport(), node.metrics(), node::allows).routes());
+        routes.addAll(new Gateway(node.spec(), node.shards(), node.transport(), node.metrics()).routes());
         routes.add(new RoutesRoute(node).route());
         routes.addAll(new CountRoutes(node).routes());
         routes.addAll(new LedgerRoutes(node).routes());

@@ -24,7 +24,6 @@ import clickledger.cluster.net.Router;
 import clickledger.cluster.node.Replication;
 import clickledger.cluster.offload.OffloadService;
 import clickledger.core.io.FormatCatalog;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
@@ -43,7 +42,6 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -136,16 +134,8 @@ public final class Node implements AutoCloseable {
         CertificateWatch.start(tls, () -> peers.clock().status().wallMs(), machine.loop(), transport, directory);
         BooleanSupplier leads = () -> peers.leader(ShardId.CONTROL).orElse(0) == config.nodeId();
         own(ContinuousBackup.start(config, transport, router, directory, leads));
-        own(OffloadService.start(
-                config,
-                offload,
-                transport,
-                router,
-                () -> leads.getAsBoolean() && directory.allows(FormatGate.OFFLOAD)));
-        IndexLoans loans = new IndexLoans(
-                transport,
-                RecountService.folderOf(config),
-                () -> directory.allows(FormatGate.BORROWED_INDEXES) ? peers.nodes() : List.of());
+        own(OffloadService.start(config, offload, transport, router, leads));
+        IndexLoans loans = new IndexLoans(transport, RecountService.folderOf(config), peers::nodes);
         own(RecountService.start(
                 config, transport, new HostedArchives(host, offload.reader(), loans, config.dataDir())));
 

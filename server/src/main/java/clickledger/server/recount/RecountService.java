@@ -193,7 +193,7 @@ public final class RecountService implements AutoCloseable {
             if (request.ownIndexes()) {
                 recount.requireOwnIndexes();
             }
-            return recount.result(request.withSources());
+            return recount.result();
         }));
         jobs.put(request, job);
         // The seal doesn't wait for this. A failure is logged, and a recount makes the indexes that it lacks.

@@ -186,8 +186,8 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** It leaves the carried files and the table by source in the replica's folder. */
-    Result result(boolean withSources) {
-        Written files = written(withSources);
+    Result result() {
+        Written files = written();
         List<PartitionSum> partitions = new ArrayList<>();
         recount.partitions()
                 .forEach((partition, sum) -> partitions.add(new PartitionSum(partition, amounts(sum), sum.digest())));
@@ -227,7 +227,7 @@ final class ShardRecount implements AutoCloseable {
                                         .sum()),
                         births.isEmpty() ? null : births,
                         files.sources()),
-                withSources ? new Amounts(counts.tooOld(), 0, counts.tooOldCostMicros()) : null);
+                new Amounts(counts.tooOld(), 0, counts.tooOldCostMicros()));
     }
 
     Recounting.Buckets buckets(Sealing.SumBuckets request) {
@@ -313,17 +313,14 @@ final class ShardRecount implements AutoCloseable {
     }
 
     /** A replica deletes a damaged file that no checkpoint names yet, and then they are written again. */
-    private Written written(boolean withSources) {
+    private Written written() {
         if (written == null
-                || withSources != (written.sources() != null)
                 || !written.all()
                         .allMatch(file ->
                                 Files.exists(archives.file(id, file.ref().name())))) {
             written = new Written(
-                    recount.writeCarriedRows(withSources).stream()
-                            .map(this::store)
-                            .toList(),
-                    withSources ? sources.write().map(this::store).stream().toList() : null);
+                    recount.writeCarriedRows().stream().map(this::store).toList(),
+                    sources.write().map(this::store).stream().toList());
         }
         return written;
     }

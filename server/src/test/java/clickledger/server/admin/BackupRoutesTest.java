@@ -6,7 +6,6 @@ import clickledger.cluster.net.Peers;
 import clickledger.server.http.FakeCluster;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,15 +24,5 @@ class BackupRoutesTest {
 
         cluster.nodes = List.of(FakeCluster.node(2, Peers.State.DOWN, false));
         assertThat(cluster.client().get(SHARD + path).status()).isEqualTo(409);
-    }
-
-    @Test
-    void noLeaseIsAskedForUntilTheUpgradeIsFinished() {
-        cluster.formatVersion = 3;
-
-        assertThat(cluster.client()
-                        .post(SHARD + "/lease?node=2", "{\"index\": 7, \"seconds\": 60}")
-                        .detail())
-                .contains("until the upgrade is finished");
     }
 }

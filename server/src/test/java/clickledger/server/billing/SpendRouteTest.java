@@ -78,7 +78,7 @@ class SpendRouteTest {
 
     @ParameterizedTest
     @CsvSource({"3", "7"})
-    void theShardGetsItsMarkBackAlsoFromAReaderThatBeganUnderTheLastRelease(int limit) {
+    void theShardGetsItsMarkBackAlsoFromACursorWithoutOne(int limit) {
         record OldCursor(String clusterId, int day, byte[] packedPlaces) {}
         start(1);
         List<Optional<PublishMark>> marks = new CopyOnWriteArrayList<>();
@@ -87,8 +87,6 @@ class SpendRouteTest {
             return read(shard, read);
         });
         OldCursor old = new OldCursor("test", 20_823, new byte[3]);
-        assertThat(Cursors.encode(SpendCursor.of("test", 20_823, List.of(Position.START), false)))
-                .isEqualTo(Cursors.encode("SpendCursor", old));
 
         String cursor = Cursors.encode("SpendCursor", old);
         for (int page = 0; page < 3; page++) {
@@ -105,8 +103,8 @@ class SpendRouteTest {
     @Test
     void aCursorOfAnotherDayOrClusterIsRefused() {
         start(1);
-        String ofYesterday = Cursors.encode(SpendCursor.of("test", 20_822, List.of(Position.START), true));
-        String ofAnother = Cursors.encode(SpendCursor.of("other", 20_823, List.of(Position.START), true));
+        String ofYesterday = Cursors.encode(SpendCursor.of("test", 20_822, List.of(Position.START)));
+        String ofAnother = Cursors.encode(SpendCursor.of("other", 20_823, List.of(Position.START)));
 
         assertThat(cluster.client().get(PATH + "&cursor=" + ofYesterday).detail())
                 .contains("for the day 2027-01-04");
@@ -132,18 +130,6 @@ class SpendRouteTest {
                         .headers()
                         .allValues("content-encoding"))
                 .isEqualTo(isPacked ? List.of("gzip") : List.of());
-    }
-
-    @Test
-    void spendItsRoleAndTheFeedsSinceWaitForTheEndOfAnUpgrade() {
-        start(1);
-        cluster.upgraded = false;
-        assertThat(List.of(
-                        cluster.client().get(PATH),
-                        cluster.client().get("/v1/feed?since=2027-01-05T00:00:00Z"),
-                        cluster.client().post("/v1/tokens", "{\"name\": \"ads\", \"role\": \"spend\"}")))
-                .allMatch(
-                        answer -> answer.status() == 409 && answer.detail().contains("until the upgrade is finished"));
     }
 
     private void start(int shards) {

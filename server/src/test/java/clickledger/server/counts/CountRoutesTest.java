@@ -55,24 +55,6 @@ class CountRoutesTest {
         }
     }
 
-    @Test
-    void untilAnUpgradeIsFinishedOnlyDatesAreNew() {
-        try (FakeCluster cluster = new FakeCluster()) {
-            cluster.upgraded = false;
-            cluster.on(CountReads.ReadCounts.class, (_, _) -> new CountReads.Counts(NOW_MS, List.of(), null));
-
-            assertThat(rangeOf(cluster, DAY + "&zone=Z")).isEqualTo("2027-01-05T00:00:00Z PT24H");
-            for (String path : List.of(
-                    "advertisers/1/counts?step=month&" + DAY,
-                    "advertisers/1/counts.csv?zone=Asia/Tokyo&" + DAY,
-                    "advertisers/1/ads?step=day&" + DAY,
-                    "advertisers/1/periods/2027-01-05/changes",
-                    "periods/2027-01-05/running")) {
-                assertRefused(cluster, "/v1/" + path, 409, "until the upgrade is finished");
-            }
-        }
-    }
-
     private static String rangeOf(FakeCluster cluster, String query) {
         assertThat(cluster.client().get("/v1/advertisers/1/counts?" + query).status())
                 .isEqualTo(200);

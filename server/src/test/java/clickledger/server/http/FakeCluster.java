@@ -72,7 +72,6 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
     public final Map<Class<?>, Long> lastTimeoutsMs = new ConcurrentHashMap<>();
     public volatile boolean hasKnownLeaders = true;
-    public volatile boolean upgraded = true;
     public volatile int formatVersion = Integer.MAX_VALUE;
     public volatile List<Peers.NodeView> nodes = List.of(node(1, Peers.State.READY, true));
 
@@ -114,7 +113,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
                             this,
                             () -> nodes,
                             Set::of,
-                            gate -> upgraded && gate.isOpenAt(formatVersion),
+                            gate -> gate.isOpenAt(formatVersion),
                             new PrometheusRegistry()),
                     tokenConfig(configDir, ADMIN, false),
                     tokens -> tokens,

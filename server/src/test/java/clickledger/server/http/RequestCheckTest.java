@@ -3,7 +3,6 @@ package clickledger.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.fraud.RuleRequests;
 import clickledger.server.http.TestClient.Answer;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,16 +77,6 @@ class RequestCheckTest {
 
         assertThat(answer.status()).isEqualTo(400);
         assertThat(answer.detail()).contains(detail);
-    }
-
-    @Test
-    void aReasonThatCannotBeKeptYetIsRefused() {
-        cluster.upgraded = false;
-
-        assertThat(client.post("/v1/rules/1/retract", "{\"reason\": \"mistaken\"}")
-                        .status())
-                .isEqualTo(409);
-        assertThat(cluster.asked(RuleRequests.Retract.class)).isEmpty();
     }
 
     @ParameterizedTest

@@ -7,7 +7,6 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,19 +20,6 @@ class CreditGatewayTest {
 
     @AutoClose
     private final FakeCluster cluster = new FakeCluster();
-
-    @Test
-    void creditsAndTheirRoleWaitForTheEndOfAnUpgrade() {
-        cluster.upgraded = false;
-        assertThat(List.of(
-                        cluster.client().post("/v1/credits", CREDIT),
-                        cluster.client().post("/v1/credits/preview", CREDIT),
-                        cluster.client().get("/v1/credits"),
-                        cluster.client().post("/v1/tokens", "{\"name\": \"desk\", \"role\": \"credits\"}")))
-                .allMatch(
-                        answer -> answer.status() == 409 && answer.detail().contains("until the upgrade is finished"));
-        assertThat(cluster.asked(CreditRequests.Store.class)).isEmpty();
-    }
 
     @ParameterizedTest
     @CsvSource({"OVERLOADED, 429, overloaded", "UNAVAILABLE, 503, unavailable", "UNKNOWN, 503, unknown"})

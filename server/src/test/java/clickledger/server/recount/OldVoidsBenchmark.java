@@ -116,7 +116,7 @@ final class OldVoidsBenchmark {
                     .map(VoidedTraffic::bills)
                     .forEachOrdered(own -> own.forEach((period, bill) -> bills.merge(period, bill, Bill::plus)));
             List<ArchivedSegment> segments = traffic.parallelStream()
-                    .map(rows -> new ParquetArchive().write(store, SHARD, rows, null, true))
+                    .map(rows -> new ParquetArchive().write(store, SHARD, rows, null))
                     .toList();
             JsonMapper.shared().writeValue(file, new Day(segments, bills));
         }
@@ -136,7 +136,7 @@ final class OldVoidsBenchmark {
             archives.throughMs = SPEC.calendar().cutMs(period) - RecountBenchmark.HEAD_START_MS;
             recount.advance().indexAhead();
             archives.throughMs = SPEC.calendar().cutMs(period);
-            result = recount.finish().result(true);
+            result = recount.finish().result();
         }
         double cpuSeconds = (RecountBenchmark.cpuNs() - startCpuNs) / 1e9;
         long readBytes = bytesRead() - startBytes;

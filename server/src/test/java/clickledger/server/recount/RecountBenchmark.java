@@ -48,7 +48,7 @@ final class RecountBenchmark {
             List<ArchivedSegment> segments = LongStream.range(0, (cutMs - firstMs) * SEGMENTS_A_DAY / DAY_MS)
                     .parallel()
                     .mapToObj(number -> new Traffic(number, (int) (rowsADay / SEGMENTS_A_DAY), firstMs))
-                    .map(rows -> new ParquetArchive().write(store, ShardId.click(0), rows, null, true))
+                    .map(rows -> new ParquetArchive().write(store, ShardId.click(0), rows, null))
                     .toList();
             for (long[] steps : List.of(new long[] {cutMs}, new long[] {cutMs - HEAD_START_MS, cutMs})) {
                 Archives archives = new Archives(store.directory(), segments);
@@ -58,7 +58,7 @@ final class RecountBenchmark {
                         archives.throughMs = throughMs;
                         measure(recount, cutMs - throughMs, rowsADay);
                     }
-                    Result result = recount.result(true);
+                    Result result = recount.result();
                     System.out.printf(
                             "  %d duplicates, %d files%n",
                             result.duplicates(), result.archive().files());

@@ -579,7 +579,7 @@ class RecountServiceTest {
     private void archive(String clickId, long advertiserAndAd, long stampMs) {
         SegmentInfo info = new SegmentInfo(segments.size(), segments.size(), 1, 0, stampMs, stampMs);
         Attempt attempt = new Attempt(clickId, advertiserAndAd, advertiserAndAd, stampMs, MAX_COST, null);
-        ArchivedSegment written = new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt), null, true);
+        ArchivedSegment written = new ParquetArchive().write(store, SHARD, new OneAttempt(info, attempt), null);
         segments.add(listed(written, new ParquetArchive().digest(store, written)));
     }
 

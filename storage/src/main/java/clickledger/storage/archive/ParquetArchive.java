@@ -27,14 +27,22 @@ public final class ParquetArchive implements ArchiveFormat {
     private final ReadCache cache = new ReadCache();
 
     @Override
-    public ArchivedSegment write(
-            FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest) {
-        ParquetLayout ofNewFiles = newest ? ParquetLayout.FORMAT_4 : ParquetLayout.FORMAT_3;
+    public ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed) {
         Set<ParquetLayout> layouts = segment.info().backfilled() != null
                 ? EnumSet.of(ParquetLayout.FORMAT_5)
                 : listed == null
-                        ? EnumSet.of(ofNewFiles)
+                        ? EnumSet.of(ParquetLayout.FORMAT_4)
                         : EnumSet.range(ParquetLayout.FORMAT_4, ParquetLayout.FORMAT_1);
+        return write(store, shard, segment, listed, layouts);
+    }
+
+    /** In the first of the layouts that gives the listed bytes. */
+    ArchivedSegment write(
+            FileStore store,
+            ShardId shard,
+            RawSegment segment,
+            @Nullable ArchivedSegment listed,
+            Set<ParquetLayout> layouts) {
         for (ParquetLayout layout : layouts) {
             try (PendingFile attempts = new PendingFile(layout, AttemptTable.NAME, AttemptTable.SCHEMA);
                     PendingFile verdicts = new PendingFile(layout, VerdictTable.NAME, VerdictTable.SCHEMA)) {
@@ -56,7 +64,7 @@ public final class ParquetArchive implements ArchiveFormat {
             }
         }
         // Another compressor made the listed bytes. These serve for reading until a copy of those comes.
-        return write(store, shard, segment, null, newest);
+        return write(store, shard, segment, null);
     }
 
     @Override

@@ -12,7 +12,7 @@ enum ParquetLayout {
 
     /** A retry that is no longer in memory decompresses one page of ids, so those are short. */
     FORMAT_4("4", 256, true),
-    /** Release 0.3.0, with no dictionaries of numbers. It is written until an upgrade is finished. */
+    /** Release 0.3.0, with no dictionaries of numbers. It is still written, to make a listed file again. */
     FORMAT_3("3", 256, true),
     /** Release 0.2.0, whose verdicts have three columns fewer. It is still written, to make a listed file again. */
     FORMAT_2("2", 256, true),

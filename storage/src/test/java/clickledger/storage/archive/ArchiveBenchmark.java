@@ -58,11 +58,10 @@ final class ArchiveBenchmark {
                 .sum();
         ParquetArchive format = new ParquetArchive();
         try (DiskFileStore store = new DiskFileStore(Path.of(args[0]))) {
-            ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null, true);
+            ArchivedSegment segment = format.write(store, ShardId.click(0), packed, null);
             EntryDigest entry = EntryDigest.of(new AttemptRows(packed.bytes()));
             long digest = stamps + entry.sum() + 2 * entry.indexedSum();
-            double write =
-                    medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null, true), segment));
+            double write = medianNs(1, _ -> require(format.write(store, ShardId.click(0), packed, null), segment));
             double check =
                     medianNs(1, _ -> require(format.digest(store, segment).attempts(), digest));
             double entries = medianNs(1, _ -> require(EntryDigest.of(new AttemptRows(packed.bytes())), entry));

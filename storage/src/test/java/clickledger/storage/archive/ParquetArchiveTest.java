@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -203,16 +204,17 @@ class ParquetArchiveTest {
     }
 
     @Test
-    void wideIdsThatRepeatGetADictionaryOnceTheUpgradeIsFinished() throws Exception {
+    void wideIdsThatRepeatGetADictionary() throws Exception {
         SampleSegment rows = wideIds(140_000, 20_000);
-        ArchivedSegment old = format.write(store, ShardId.click(3), rows, null, false);
+        ArchivedSegment old =
+                new ParquetArchive().write(store, ShardId.click(3), rows, null, Set.of(ParquetLayout.FORMAT_3));
         ArchivedSegment segment = write(rows);
 
         assertThat(old.attempts().ref().sizeBytes() - segment.attempts().ref().sizeBytes())
                 .isGreaterThan(9L * 140_000);
         assertThat(format.digest(store, segment)).isEqualTo(format.digest(store, old));
-        assertThat(format.write(store, ShardId.click(3), rows, old, true)).isEqualTo(old);
-        assertThat(format.write(store, ShardId.click(3), rows, segment, false)).isEqualTo(segment);
+        assertThat(format.write(store, ShardId.click(3), rows, old)).isEqualTo(old);
+        assertThat(format.write(store, ShardId.click(3), rows, segment)).isEqualTo(segment);
         for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
             assertThat(read.attempts).isEqualTo(rows.attempts);
         }
@@ -290,7 +292,7 @@ class ParquetArchiveTest {
         SampleSegment rows = awkwardRows(1, 5000);
         ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
 
-        ArchivedSegment made = format.write(store, ShardId.click(3), rows, listed, true);
+        ArchivedSegment made = format.write(store, ShardId.click(3), rows, listed);
 
         assertThat(store.list())
                 .containsExactly(
@@ -440,7 +442,7 @@ class ParquetArchiveTest {
     }
 
     private ArchivedSegment write(SampleSegment rows) {
-        return format.write(store, ShardId.click(3), rows, null, true);
+        return format.write(store, ShardId.click(3), rows, null);
     }
 
     /** With nothing cached. */

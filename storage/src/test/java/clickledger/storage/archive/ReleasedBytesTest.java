@@ -21,7 +21,7 @@ class ReleasedBytesTest {
         SampleSegment rows = ChangingRows.of(seed, attempts);
         ArchivedSegment listed = new ArchivedSegment(7, 0, 0, 0, listedAs(attemptsHash), listedAs(verdictsHash));
 
-        ArchivedSegment made = new ParquetArchive().write(new MemoryFileStore(), ShardId.click(3), rows, listed, true);
+        ArchivedSegment made = new ParquetArchive().write(new MemoryFileStore(), ShardId.click(3), rows, listed);
 
         assertThat(made.files()).map(ArchiveFile::sha256).containsExactly(attemptsHash, verdictsHash);
     }

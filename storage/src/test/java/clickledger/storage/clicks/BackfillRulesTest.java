@@ -11,7 +11,6 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.PreviewBackfill;
 import clickledger.core.explain.LookUpVerdicts;
@@ -153,13 +152,6 @@ class BackfillRulesTest {
         storeAt(0, row("c", START_MS));
         assertThat(storeAt(HORIZON_MS + 1, click("c", START_MS + 300_000))).isEqualTo(TOO_OLD);
         assertThat(storeAt(HORIZON_MS + 1, click("c", START_MS + 300_001))).isEqualTo(ACCEPTED);
-    }
-
-    @Test
-    void aLeaderThatStillWritesTheLastReleasesFormatStoresNone() {
-        shard.formatVersion = 2;
-        assertThatThrownBy(() -> shard.store(row("c", START_MS))).hasMessageContaining("upgrade");
-        assertThat(shard.store(click("c", START_MS))).containsExactly(ACCEPTED);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.SavedShard;
-import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
@@ -12,7 +11,6 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -24,9 +22,9 @@ class ClickWayBackTest {
     private static final long HOUR_MS = 3_600_000;
 
     @Test
-    void aClickShardStoresWhatTheReleaseOfFormatVersion2Did() {
+    void aClickShardStoresWhatTheReleaseOfFormatVersion4Did() {
         LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 16));
-        shard.formatVersion = 2;
+        shard.formatVersion = 4;
         for (int round = 0; round < 6; round++) {
             long nowMs = START_MS + round * 13L * HOUR_MS;
             shard.advanceTo(nowMs);
@@ -49,26 +47,7 @@ class ClickWayBackTest {
                         .collect(Collectors.joining())
                 + String.join("\n", shard.files().list()) + "\n"
                 + line("ids", saved.ids()) + line("verdicts", saved.verdicts());
-        assertThat(Path.of("src/test/resources/click-shard-of-format-2.txt")).hasContent(stored);
-    }
-
-    @Test
-    void attemptsAreLoggedAsRowsUntilTheUpgradeIsFinished() {
-        LoneShard shard = LoneShard.onManualClock();
-        shard.formatVersion = 2;
-        Attempt first = new Attempt("first", 1, 2, START_MS, 5, "pub-1");
-        Attempt second = new Attempt("second", 1, 2, START_MS, 5, null);
-        shard.call(LoneShard.request(List.of(first)).asVarintRows());
-        shard.store(second);
-        assertThat(shard.log).allMatch(entry -> Header.read(entry, 0).version() <= 2);
-
-        shard.formatVersion = 3;
-        shard.call(LoneShard.request(List.of(first, new Attempt("third", 1, 2, START_MS, 5, ""), second))
-                .asVarintRows());
-        assertThat(shard.log).anyMatch(entry -> Header.read(entry, 0).version() == 3);
-        shard.restart();
-
-        assertThat(shard.netClicks()).isEqualTo(3);
+        assertThat(Path.of("src/test/resources/click-shard-of-format-4.txt")).hasContent(stored);
     }
 
     private static String line(String name, byte[] state) {

@@ -141,14 +141,6 @@ class JoinedSearchTest {
         assertThat(shard.store(STUCK, click("fresh"))).containsExactly(DUPLICATE, ACCEPTED);
     }
 
-    @Test
-    void aNodeOfTheLastReleaseGetsNoAnswerThatItCannotRead() {
-        restartAfterABackfill(10_000);
-        shard.formatVersion = 3;
-
-        assertThatThrownBy(() -> shard.store(STUCK, click("fresh"))).hasMessageContaining("still searching");
-    }
-
     private void restartAfterABackfill(long searchMs) {
         shard.store(STUCK.backfilledAs("outage"));
         shard.settle();

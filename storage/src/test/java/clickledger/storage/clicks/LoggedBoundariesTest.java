@@ -5,6 +5,7 @@ import static clickledger.storage.clicks.Samples.coldClicks;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.clicks.OlderWrites;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.io.ByteReader;
@@ -15,7 +16,6 @@ import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
@@ -206,7 +206,7 @@ class LoggedBoundariesTest {
         added.readSigned();
         int recordBytes = ByteBuffer.wrap(body).getInt() + Integer.BYTES - added.position();
         int recordEnd = added.position() + recordBytes;
-        byte[] rows = VarintRows.of(new AttemptRows(body, recordEnd, body.length));
+        byte[] rows = OlderWrites.varintRows(new AttemptRows(body, recordEnd, body.length));
         return oldEntry(
                 'w',
                 recordBytes,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.OlderWrites;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.ResendStories;
 import clickledger.core.clicks.StoreAttempts;
@@ -245,7 +246,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
                 ? proposalResult
                 : CompletableFuture.supplyAsync(
                         () -> {
-                            Object outcome = apply(entry);
+                            Object outcome = apply(OlderWrites.inFormat(formatVersion, entry));
                             afterApply.run();
                             return outcome;
                         },

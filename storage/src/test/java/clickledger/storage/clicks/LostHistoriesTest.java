@@ -15,8 +15,6 @@ import clickledger.core.model.ItemStatus;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A click shard loses runs of verdict histories that no other replica has. The property test loses random ones. */
 class LostHistoriesTest {
@@ -60,10 +58,8 @@ class LostHistoriesTest {
                 .allMatch(file -> shard.files().exists(file.name()));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void aRetractionThatMayHaveMissedIsNotToldThatItHas(int formatVersion) {
-        shard.formatVersion = formatVersion;
+    @Test
+    void aRetractionThatMayHaveMissedIsNotToldThatItHas() {
         shard.store(click("c", START_MS));
         shard.store(voidOf("v", "c", null));
         moveTo(START_MS + DAY_MS);
@@ -73,7 +69,7 @@ class LostHistoriesTest {
         for (int tries = 0; tries < 2; tries++) {
             Stored answer = shard.call(ifFound);
             assertThat(answer.status(0)).isEqualTo(ItemStatus.UNMATCHED);
-            assertThat(answer.mayHaveMissed(0)).isEqualTo(formatVersion == 4);
+            assertThat(answer.mayHaveMissed(0)).isTrue();
         }
 
         assertThat(shard.netClicks()).isZero();

@@ -2,7 +2,6 @@ package clickledger.storage.clicks;
 
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.ResendStories;
@@ -11,7 +10,6 @@ import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
-import clickledger.core.replica.Request;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -447,18 +445,6 @@ class ResentRowsTest {
         winner.store(new Attempt("c", 2, 1, at(1), 5, null));
 
         assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
-    }
-
-    @Test
-    void anOlderReleaseMaySendOnlyItsLastWrite() {
-        loser.store(click(at(0)));
-        loser.store(new Attempt("last", 1, 1, at(0), 5, null));
-        List<Request<?>> piecemeal = loser.orphansFrom(0);
-
-        assertThatThrownBy(() -> winner.call(piecemeal.getFirst())).hasMessageContaining("upgrade it, and resend");
-        assertThat(winner.netClicks()).isZero();
-        winner.call(piecemeal.getLast());
-        assertThat(winner.netClicks()).isOne();
     }
 
     @Test

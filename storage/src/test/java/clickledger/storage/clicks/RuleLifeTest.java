@@ -57,10 +57,6 @@ class RuleLifeTest {
     private Function<Request<?>, CompletableFuture<?>> interception = _ -> null;
 
     private final LoneControl control = new LoneControl(shard.spec()) {
-        @Override
-        public int formatVersion() {
-            return shard.formatVersion;
-        }
 
         @Override
         @SuppressWarnings("unchecked")
@@ -763,15 +759,6 @@ class RuleLifeTest {
     }
 
     @Test
-    void aRuleHasNoSaltWhileANodeMayStillGoBack() {
-        shard.formatVersion = 2;
-        click(1, START_MS, 1);
-
-        assertThat(create(of(1)).verdictId(START_MS)).isEqualTo("rule-1-" + START_MS);
-        assertThat(shard.netClicks()).isZero();
-    }
-
-    @Test
     void aLateTryOfARefusedRequestMakesNoRule() {
         IntStream.rangeClosed(1, 4).forEach(advertiser -> create(limited(advertiser, 5)));
         RuleRequests.Create noRoom = new RuleRequests.Create("no room", limited(5, 5), "ann");
@@ -879,11 +866,7 @@ class RuleLifeTest {
         assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
                 .as("yesterday's click came after that day's cut")
                 .containsExactly(new RuleRequests.PeriodShare(today, 4, BigInteger.valueOf(20), 2));
-        shard.formatVersion = 3;
-        assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
-                .containsExactly(
-                        new RuleRequests.PeriodShare(today - 1, 1, BigInteger.valueOf(5), 0),
-                        new RuleRequests.PeriodShare(today, 3, BigInteger.valueOf(15), 2));
+
         assertThat(preview(limited(1, 2)).periods())
                 .containsExactly(new RuleRequests.PeriodShare(today, 2, BigInteger.valueOf(10), 1));
     }

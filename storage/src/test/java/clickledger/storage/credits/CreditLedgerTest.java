@@ -60,7 +60,6 @@ class CreditLedgerTest {
 
     private long nowMs = CREATED_MS;
     private boolean diskIsLow;
-    private int formatVersion = 3;
     private final LoneControl control = new LoneControl(SPEC) {
         @Override
         public OptionalLong trustedNowMs() {
@@ -70,11 +69,6 @@ class CreditLedgerTest {
         @Override
         public boolean diskLow() {
             return diskIsLow;
-        }
-
-        @Override
-        public int formatVersion() {
-            return CreditLedgerTest.this.formatVersion;
         }
     };
 
@@ -169,19 +163,6 @@ class CreditLedgerTest {
     }
 
     @Test
-    void untilTheUpgradeIsFinishedNothingNewIsStored() {
-        formatVersion = 2;
-        nowMs = CUT_MS;
-        control.loop().run(1000);
-
-        assertThatThrownBy(() -> store(plain(0, 1))).hasMessageContaining("finish the upgrade");
-
-        Checkpoint checkpoint = control.checkpoint();
-        assertThat(checkpoint.formatVersion()).isLessThan(3);
-        ControlReplica.edit(checkpoint, concerns -> assertThat(concerns).doesNotContainKey(CreditKeeper.NAME));
-    }
-
-    @Test
     void aLowDiskTakesNoCredits() {
         diskIsLow = true;
         assertThatThrownBy(() -> store(plain(0, 1))).hasMessageContaining("nearly full");
@@ -189,20 +170,20 @@ class CreditLedgerTest {
     }
 
     @Test
-    void untilTheUpgradeIsFinishedTheRecountRefusesAnIdThatALeaderEnteredTwice() {
+    void theRecountNamesAnIdThatALeaderEnteredTwice() {
         enterOneTwice();
 
         assertThat(ask(new CreditRequests.Recount(DAY, 1)).totals().values().stream()
                         .mapToLong(total -> total.sum().count())
                         .sum())
                 .isEqualTo(FIVE_VOLUMES);
-        assertThatThrownBy(() -> ask(new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1)))
-                .hasMessage("credit entry 70001 repeats a credit_id, and is reversed once you finish the upgrade");
+        assertThat(ask(new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1)).repeats())
+                .containsExactly(70_001L);
     }
 
     @Test
     void aRepeatIsReversedOnceAndNeitherIsBilled() {
-        formatVersion = 4;
+
         enterOneTwice();
         CreditRequests.Recount recount = new CreditRequests.Recount(DAY + 1, FIVE_VOLUMES + 1);
         assertThat(ask(recount).repeats()).containsExactly(FIVE_VOLUMES + 1L);
@@ -227,7 +208,7 @@ class CreditLedgerTest {
 
     @Test
     void theRecountRefusesTheReversalOfWhatIsNoRepeat() {
-        formatVersion = 4;
+
         enterOneTwice();
 
         reverse(6);

@@ -52,7 +52,7 @@ final class IdIndexBenchmark {
 
         @Override
         public void keep(RawSegment segment) {
-            written.put(segment.info().number(), format.write(files, ShardId.click(0), segment, null, true));
+            written.put(segment.info().number(), format.write(files, ShardId.click(0), segment, null));
         }
 
         @Override

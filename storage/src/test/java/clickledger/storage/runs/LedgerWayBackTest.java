@@ -20,9 +20,9 @@ class LedgerWayBackTest {
     private static final int DAY = MINUTE / 1440;
 
     @Test
-    void aLedgerShardStoresWhatTheReleaseOfFormatVersion2Did() {
+    void aLedgerShardStoresWhatTheReleaseOfFormatVersion4Did() {
         TestShard shard = new TestShard(TestShard.spec("UTC", NOON_MS, 1, true), LedgerLimits.DEFAULT);
-        shard.formatVersion = 2;
+        shard.formatVersion = 4;
         for (int number = 1; number <= 5; number++) {
             Delta click = new Delta(number % 3, number, MINUTE, DAY, DeltaRows.ON_TIME, 1, 5000);
             byte[] rows = Delta.pack(
@@ -37,6 +37,6 @@ class LedgerWayBackTest {
         String stored = shard.checkpoint.files().stream()
                 .map(file -> file.name() + " " + file.sizeBytes() + " " + file.crc32c() + "\n")
                 .collect(Collectors.joining());
-        assertThat(Path.of("src/test/resources/ledger-shard-of-format-2.txt")).hasContent(stored);
+        assertThat(Path.of("src/test/resources/ledger-shard-of-format-4.txt")).hasContent(stored);
     }
 }

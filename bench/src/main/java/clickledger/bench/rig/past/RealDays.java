@@ -76,7 +76,7 @@ final class RealDays implements ArchivedRows {
 
     @Override
     public void keep(RawSegment rows) {
-        ArchivedSegment segment = format.write(files, ShardId.click(0), rows, null, true);
+        ArchivedSegment segment = format.write(files, ShardId.click(0), rows, null);
         written.add(segment.withDigest(format.digest(files, segment)));
     }
 

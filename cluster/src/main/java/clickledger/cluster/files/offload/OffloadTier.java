@@ -7,7 +7,6 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.io.FileRef;
-import clickledger.core.io.FormatGate;
 import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -16,7 +15,6 @@ import clickledger.core.replica.Shards;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,15 +62,13 @@ public final class OffloadTier {
     }
 
     /** It goes on for as long as the loop does. */
-    public void follow(Shards shards, Predicate<FormatGate> allows, NodeLoop loop) {
+    public void follow(Shards shards, NodeLoop loop) {
         if (!stores.each().isEmpty()) {
             repeat(loop, () -> loop.blocking(reader::trim));
             repeat(
                     loop,
-                    () -> !allows.test(FormatGate.OFFLOAD)
-                            ? Steps.done()
-                            : shards.callLeader(ShardId.CONTROL, new Offloaded.Read(), POLL_MS)
-                                    .thenCompose(told -> loop.blocking(() -> learn(told))));
+                    () -> shards.callLeader(ShardId.CONTROL, new Offloaded.Read(), POLL_MS)
+                            .thenCompose(told -> loop.blocking(() -> learn(told))));
         }
     }
 

@@ -13,10 +13,8 @@ public interface ArchiveFormat {
      * Writes the segment's files durably, under the names that {@link ArchiveNames} gives.
      *
      * @param listed the segment's line in the manifest, if it has one: an earlier release's files are made as they were
-     * @param newest whether {@link clickledger.core.io.FormatGate#ARCHIVE_FORMAT_4} is open
      */
-    ArchivedSegment write(
-            FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed, boolean newest);
+    ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, @Nullable ArchivedSegment listed);
 
     ArchivedRows.Reader open(FileStore store, ArchivedSegment segment);
 

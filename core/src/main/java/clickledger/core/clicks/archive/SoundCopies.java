@@ -59,7 +59,7 @@ public final class SoundCopies implements ArchivedRows {
     /** In memory, and under any shard's name, since no manifest will list these files. */
     @Override
     public void keep(RawSegment segment) {
-        kept.put(segment.info().number(), format.write(keptFiles, ShardId.click(0), segment, null, false));
+        kept.put(segment.info().number(), format.write(keptFiles, ShardId.click(0), segment, null));
     }
 
     @Override

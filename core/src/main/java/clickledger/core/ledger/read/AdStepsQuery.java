@@ -27,14 +27,13 @@ public final class AdStepsQuery {
 
     private AdStepsQuery() {}
 
-    public static AdSteps read(View view, BillingCalendar calendar, ReadAdSteps request, boolean marks) {
+    public static AdSteps read(View view, BillingCalendar calendar, ReadAdSteps request) {
         long[] cursor = CURSORS.decode(request.page(), 1);
         LedgerCursors.Fixed fixed = CURSORS.fix(
                 view,
                 request.page(),
                 request.asOfMs(),
-                publish -> Selection.of(request.advertiserId(), null, request.range(), publish),
-                marks);
+                publish -> Selection.of(request.advertiserId(), null, request.range(), publish));
         Steps steps = new Steps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
         Selection rest = fixed.selection().from((int) cursor[2]);
         Queue<Unread> unread = new PriorityQueue<>(Comparator.comparingInt(Unread::minute));

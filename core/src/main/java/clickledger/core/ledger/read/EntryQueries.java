@@ -57,10 +57,8 @@ public final class EntryQueries {
     /**
      * The feed goes through slices of publishes, each in key order. A slice ends where a run ended when it was begun,
      * and the cursor keeps those bounds, so it means the same after any merge and on any replica.
-     *
-     * @param marks whether the next cursor may end in the digest of its slice's last publish
      */
-    public static Feed feed(View view, Page page, boolean marks) {
+    public static Feed feed(View view, Page page) {
         long[] cursor = FEED_CURSORS.decode(page, 1);
         long done = cursor[0];
         long sliceEnd = cursor[1];
@@ -83,17 +81,15 @@ public final class EntryQueries {
         }
         // A digest that could not be checked stays, so that a later page checks it.
         boolean keepsDigest = sliceEnd == cursor[1] && cursor[6] != 0;
-        int digest = keepsDigest
-                ? (int) cursor[6]
-                : marks || cursor[6] != 0 ? view.markOf(sliceEnd).digest() : 0;
+        int digest = keepsDigest ? (int) cursor[6] : view.markOf(sliceEnd).digest();
         String next = feedCursor(done, sliceEnd, after, digest);
         return new Feed(view.watermarkMs(), found, next, done == view.lastPublish());
     }
 
-    public static EntryReads.FeedStart feedStart(View view, long sinceMs, boolean marks) {
+    public static EntryReads.FeedStart feedStart(View view, long sinceMs) {
         long done = firstPublish(view, 1, number -> view.runOf(number).recordedAtMs(number) >= sinceMs) - 1;
         return new EntryReads.FeedStart(
-                feedCursor(done, done, Place.START, marks ? view.markOf(done).digest() : 0));
+                feedCursor(done, done, Place.START, view.markOf(done).digest()));
     }
 
     private static String feedCursor(long done, long sliceEnd, Place after, int digest) {

@@ -34,7 +34,7 @@ final class LedgerCursors {
         return Cursors.encode(list, values);
     }
 
-    /** A digest of 0 is left out, so that earlier releases take the cursor. */
+    /** A digest of 0 is left out. */
     String encodeMarked(int digest, long... values) {
         return encode(
                 digest == 0
@@ -71,16 +71,15 @@ final class LedgerCursors {
      * For a list whose cursors begin with the publish and the watermark of its first page, and may end in that publish's digest.
      *
      * @param through what the list shows as of a publish
-     * @param marks whether a cursor may gain a digest
      */
-    Fixed fix(View view, Page page, @Nullable Long asOfMs, LongFunction<Selection> through, boolean marks) {
+    Fixed fix(View view, Page page, @Nullable Long asOfMs, LongFunction<Selection> through) {
         long[] cursor = decode(page, 1);
         int digest = (int) cursor[fields];
         view.require(new PublishMark(cursor[0], digest));
         View.Moment moment = page.cursor() == null ? view.moment(asOfMs) : new View.Moment(cursor[0], cursor[1]);
         Selection selection = through.apply(moment.publish());
         // An empty list has no cursor, and must not wait for a quiet shard's cold disk.
-        if (digest == 0 && marks && view.runs().stream().map(SortedRun::summary).anyMatch(selection::mayBeIn)) {
+        if (digest == 0 && view.runs().stream().map(SortedRun::summary).anyMatch(selection::mayBeIn)) {
             digest = view.markOf(moment.publish()).digest();
         }
         return new Fixed(selection, moment.watermarkMs(), digest);

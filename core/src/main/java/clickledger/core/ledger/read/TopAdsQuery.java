@@ -14,15 +14,14 @@ import java.util.List;
 public record TopAdsQuery(Selection selection, long watermarkMs, int digest, Rank after, int limit) {
     private static final LedgerCursors CURSORS = new LedgerCursors("ads", 5, 3);
 
-    /** It may read files. With {@code marks}, its cursors end in the digest. */
-    public static TopAdsQuery of(View view, ReadTopAds request, boolean marks) {
+    /** It may read files.  */
+    public static TopAdsQuery of(View view, ReadTopAds request) {
         long[] cursor = CURSORS.decode(request.page(), 1);
         LedgerCursors.Fixed fixed = CURSORS.fix(
                 view,
                 request.page(),
                 request.asOfMs(),
-                publish -> Selection.of(request.advertiserId(), null, request.range(), publish),
-                marks);
+                publish -> Selection.of(request.advertiserId(), null, request.range(), publish));
         Rank after = request.page().cursor() == null ? Rank.TOP : new Rank(cursor[3], cursor[4], cursor[2]);
         return new TopAdsQuery(
                 fixed.selection(),

@@ -64,9 +64,8 @@ final class Rankings {
     }
 
     /** The query names a publish of the view that is shown, so any later view answers it alike. */
-    CompletableFuture<TopAds> read(String caller, RunSet.Lease shown, ReadTopAds request, boolean marks) {
-        return shown.<TopAdsQuery>read(
-                        work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request, marks))
+    CompletableFuture<TopAds> read(String caller, RunSet.Lease shown, ReadTopAds request) {
+        return shown.<TopAdsQuery>read(work -> queries.query(caller, work), view -> TopAdsQuery.of(view, request))
                 .thenComposeAsync(query -> page(caller, query), loop);
     }
 

@@ -1,6 +1,5 @@
 package clickledger.core.ledger.shard;
 
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.InvoiceReads;
@@ -71,19 +70,17 @@ final class ReadHandler {
     }
 
     CompletableFuture<?> handle(String caller, Request<?> request) {
-        boolean marks = context.allows(FormatGate.MARKED_CURSORS);
         return switch (request) {
             case CountReads.ReadCounts read -> current().thenCompose(lease -> counts(caller, lease, read));
-            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read, marks));
+            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read));
             case CountReads.ReadAdSteps read ->
-                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read, marks));
+                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read));
             case PeriodReads.TallyPeriod read -> tally(caller, read);
             case PeriodReads.ReadLaterChanges read -> current().thenCompose(lease -> laterChanges(caller, lease, read));
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
-            case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page(), marks));
-            case EntryReads.FindFeedStart find ->
-                query(caller, view -> EntryQueries.feedStart(view, find.sinceMs(), marks));
+            case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
+            case EntryReads.FindFeedStart find -> query(caller, view -> EntryQueries.feedStart(view, find.sinceMs()));
             case SpendReads.ReadSpend read -> spend(caller, read);
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
             case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));
@@ -173,11 +170,10 @@ final class ReadHandler {
         });
     }
 
-    private CompletableFuture<CountReads.TopAds> topAds(
-            String caller, RunSet.Lease lease, CountReads.ReadTopAds read, boolean marks) {
+    private CompletableFuture<CountReads.TopAds> topAds(String caller, RunSet.Lease lease, CountReads.ReadTopAds read) {
         return recent.of(
                 new Query<>(caller, read),
-                () -> rankings.read(caller, lease, read, marks),
+                () -> rankings.read(caller, lease, read),
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
     }
 

@@ -209,13 +209,6 @@ public final class TokenCache implements Authenticator, AutoCloseable {
         return paging;
     }
 
-    /** Completes once every node has either asked the control shard since the call, or has stopped calling unknown tokens wrong. */
-    CompletableFuture<Done> awaitOthersDoubt() {
-        CompletableFuture<Done> passed = new CompletableFuture<>();
-        worker.schedule(FRESH_MS, () -> passed.complete(Done.DONE));
-        return passed;
-    }
-
     /** The nodes whose removed or replaced machines may still honour a token that is revoked now. */
     List<Integer> formerNodes() {
         return former.nodes();

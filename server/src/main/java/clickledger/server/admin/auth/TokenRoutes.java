@@ -1,7 +1,6 @@
 package clickledger.server.admin.auth;
 
 import clickledger.core.io.Cursors;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret is shown once, by the node that made it, and goes nowhere else. */
 public final class TokenRoutes {
-    public static final String NO_EXPIRY_YET = "no token can expire until the upgrade is finished";
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
     private static final long REFRESH_TIMEOUT_MS = 1_000;
@@ -93,7 +91,6 @@ public final class TokenRoutes {
                         .audited()
                         .takes(NewToken.class)
                         .json(CreatedToken.class, call -> create(call, false)),
-                // A node of release 0.3.0 would drop the field at the route above, and make a token for ever.
                 Route.post("/v1/expiring-tokens", "Create a token that expires, and show its secret this once")
                         .audited()
                         .takes(NewExpiringToken.class)
@@ -120,16 +117,6 @@ public final class TokenRoutes {
             throw Problem.conflict("the name admin is that of the token that creation made");
         }
         Role role = Values.choice("role", Values.required("role", wanted.role()), Role.class);
-        FormatGate gate = switch (role) {
-            case SPEND -> FormatGate.SPEND;
-            case CREDITS -> FormatGate.CREDITS;
-            case BACKUP -> FormatGate.BACKUP_TO_BUCKET;
-            default -> null;
-        };
-        if (gate != null && !node.allows(gate)) {
-            throw Problem.conflict(
-                    "no token can have the role " + Values.nameOf(role) + " until the upgrade is finished");
-        }
         if ((role == Role.ADVERTISER) != (wanted.advertiserId() != null)) {
             throw Problem.invalid("advertiser_id is needed for the role advertiser, and allowed for no other");
         }
@@ -144,8 +131,8 @@ public final class TokenRoutes {
                 name, role, advertiserId, sha256, call.caller().name(), expiresAtMs);
         return node.forCall(call)
                 .ask(ShardId.CONTROL, create)
-                .thenCompose(token -> tellOrOutlastAllNodes()
-                        .thenApply(unreached -> new CreatedToken(secret, info(token, false), unreached)));
+                .thenCompose(token ->
+                        tellAllNodes().thenApply(unreached -> new CreatedToken(secret, info(token, false), unreached)));
     }
 
     private long checkedEndMs(String text) {
@@ -153,19 +140,7 @@ public final class TokenRoutes {
         if (cache.hasCome(endMs)) {
             throw Problem.invalid("expires_at " + Instant.ofEpochMilli(endMs) + " has passed already");
         }
-        if (!node.allows(FormatGate.EXPIRING_TOKENS)) {
-            throw Problem.conflict(NO_EXPIRY_YET);
-        }
         return endMs;
-    }
-
-    /** A sender gives up on 401, so nobody gets the secret while a node of release 0.4.0 that missed it would give that answer. */
-    private CompletableFuture<List<Integer>> tellOrOutlastAllNodes() {
-        CompletableFuture<?> doubted = cache.awaitOthersDoubt();
-        return tellAllNodes()
-                .thenCompose(unreached -> unreached.isEmpty()
-                        ? CompletableFuture.completedFuture(unreached)
-                        : doubted.thenApply(_ -> unreached));
     }
 
     private CompletableFuture<RevokedToken> revoke(Call call) {

@@ -7,7 +7,6 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.NodeTls;
 import clickledger.cluster.net.PeerTransport;
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
@@ -42,7 +41,7 @@ public final class CertificateWatch {
      * What a node says of its certificates.
      *
      * @param problem follows the words "its certificate"
-     * @param inUse null without TLS, and for another node until an upgrade is finished
+     * @param inUse null without TLS
      */
     @Format(value = "certificate.report", since = 2)
     public record Report(
@@ -80,7 +79,7 @@ public final class CertificateWatch {
     public static void start(
             @Nullable NodeTls tls, LongSupplier wallMs, NodeLoop loop, PeerTransport transport, Directory directory) {
         CertificateWatch watch = new CertificateWatch(tls, wallMs, loop, transport, directory);
-        transport.serve(Read.class, (from, _) -> CompletableFuture.completedFuture(watch.reportTo(from)));
+        transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(watch.report()));
         if (tls != null) {
             loop.schedule(INTERVAL_MS, watch::check);
             watch.followFiles(tls);
@@ -99,8 +98,8 @@ public final class CertificateWatch {
                 .register(metrics);
     }
 
-    private Report reportTo(int node) {
-        if (tls == null || (node != transport.self() && !directory.allows(FormatGate.CERTIFICATES_IN_USE))) {
+    private Report report() {
+        if (tls == null) {
             return new Report(problem(), null);
         }
         Certificates inUse = tls.inUse();

@@ -2,7 +2,6 @@ package clickledger.server.admin.health;
 
 import clickledger.cluster.members.Growth;
 import clickledger.cluster.members.Roster;
-import clickledger.core.io.FormatGate;
 import clickledger.core.model.Partitions;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ final class GrowthAdvice {
 
     static @Nullable String of(Survey survey) {
         Roster roster = survey.details().roster();
-        if (roster == null || !roster.allows(FormatGate.HAND_OVER)) {
+        if (roster == null) {
             return null;
         }
         int shards = roster.shardMap(survey.progress().spec()).clickShards().size();

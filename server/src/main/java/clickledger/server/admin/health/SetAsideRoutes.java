@@ -1,8 +1,6 @@
 package clickledger.server.admin.health;
 
 import clickledger.cluster.aside.SetAside;
-import clickledger.cluster.members.ReleaseReport;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -40,17 +38,6 @@ public record SetAsideRoutes(NodeServices node) {
                         .json(SetAsideView.class, this::discard));
     }
 
-    /** It needs no finished upgrade, since a click can be billed only for a day. */
-    static CompletableFuture<SetAside.Report> ask(
-            NodeServices node, int id, Request<SetAside.Report> request, long timeoutMs) {
-        return node.shards().callNode(id, new ReleaseReport.Read(), timeoutMs).thenCompose(release -> {
-            if (!release.speaks(FormatGate.SET_ASIDE)) {
-                throw new Refusal(Refusal.Code.CONFLICT, "it runs release " + release.release() + "; upgrade it first");
-            }
-            return node.shards().callNode(id, request, timeoutMs);
-        });
-    }
-
     private CompletableFuture<SetAsideView> discard(Call call) {
         Discarded wanted = call.json(Discarded.class);
         int nodeId = Values.required("node", wanted.node());
@@ -59,14 +46,16 @@ public record SetAsideRoutes(NodeServices node) {
         if (!ids().contains(nodeId)) {
             throw new Refusal(Refusal.Code.NOT_FOUND, "there is no node " + nodeId);
         }
-        return ask(node, nodeId, new SetAside.Discard(id), NodeServices.READ_TIMEOUT_MS)
+        return node.shards()
+                .callNode(nodeId, new SetAside.Discard(id), NodeServices.READ_TIMEOUT_MS)
                 .thenCompose(_ -> askAll(new SetAside.Read()));
     }
 
     private CompletableFuture<SetAsideView> askAll(Request<SetAside.Report> request) {
         return Futures.each(
                         ids(),
-                        id -> ask(node, id, request, NodeServices.READ_TIMEOUT_MS)
+                        id -> node.shards()
+                                .callNode(id, request, NodeServices.READ_TIMEOUT_MS)
                                 .handle((report, failure) -> new SetAsideOnNode(
                                         id,
                                         report,

@@ -12,7 +12,6 @@ import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
@@ -123,14 +122,10 @@ public record Survey(Progress progress, Details details) {
         var gateways = fromNodes(node, ids, new GatewayReport.Read());
         var sideDisks = fromNodes(node, ids, new SideDisks.Read());
         var certificates = fromNodes(node, ids, new CertificateWatch.Read());
-        var doubts = fromEach(ids, id -> Doubts.read(node.shards(), id, TIMEOUT_MS));
-        var setAside = fromEach(ids, id -> SetAsideRoutes.ask(node, id, new SetAside.Read(), TIMEOUT_MS));
-        var backups = fromNodes(
-                node,
-                node.allows(FormatGate.BACKUP_TO_BUCKET) ? ids : List.of(node.self()),
-                new ContinuousBackup.Read());
-        var offloads = fromNodes(
-                node, node.allows(FormatGate.OFFLOAD) ? ids : List.of(node.self()), new OffloadService.Read());
+        var doubts = fromNodes(node, ids, new Doubts.Read());
+        var setAside = fromNodes(node, ids, new SetAside.Read());
+        var backups = fromNodes(node, ids, new ContinuousBackup.Read());
+        var offloads = fromNodes(node, ids, new OffloadService.Read());
         return CompletableFuture.allOf(
                         offloads, backups, doubts, setAside, roster, clicks, hosts, gateways, certificates, sideDisks)
                 .thenApply(_ -> new Details(
@@ -148,8 +143,7 @@ public record Survey(Progress progress, Details details) {
     }
 
     private static CompletableFuture<List<Birth>> birthsBeyond(NodeServices node, ShardMap map) {
-        List<ShardId> parents = node.allows(FormatGate.HAND_OVER) ? map.clickShards() : List.of();
-        return fromEach(parents, shard -> ask(node, shard, new HandOver.ReadBirths()))
+        return fromEach(map.clickShards(), shard -> ask(node, shard, new HandOver.ReadBirths()))
                 .thenApply(known -> known.values().stream()
                         .flatMap(ofShard -> ofShard.births().stream())
                         .filter(birth -> !map.has(birth.child()))

@@ -138,10 +138,7 @@ class TokenRoutesTest {
                             .detail())
                     .startsWith("expires_at ");
         }
-        cluster.upgraded = false;
-        assertThat(admin.post("/v1/expiring-tokens", ending("a", "ingest", END_MS))
-                        .status())
-                .isEqualTo(409);
+
         assertThat(control.entries()).isZero();
     }
 

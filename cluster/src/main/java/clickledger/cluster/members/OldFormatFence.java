@@ -7,6 +7,7 @@ import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,31 +17,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a node apart from those that still serve under format version 1, which can't take what it writes. While its roster names that
- * version, it trades only rosters and reports with a node that has not just said that it writes a later one.
+ * Keeps a node apart from those that still serve under a format version that it no longer writes. While its roster names such a version,
+ * it trades only rosters and reports with a node that has not just said that it writes a later one. Its replicas don't start while
+ * it hears of such a node, so its folders still open with the release that wrote them.
  */
-final class FormatOneFence implements Transport {
-    private static final Logger LOG = LoggerFactory.getLogger(FormatOneFence.class);
+final class OldFormatFence implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(OldFormatFence.class);
     private static final long ASK_EVERY_MS = 100;
 
     /** A node's word lapses, since it may start again on another release. */
     private static final long BELIEVED_MS = 2000;
 
+    /** For how long it looks for an older release among the nodes that don't answer. */
+    private static final long SILENCE_MS = 5000;
+
     private final Transport open;
     private final NodeLoop loop;
     private final Supplier<Roster> roster;
+    private final Runnable onClear;
     private final Map<Integer, Long> admittedUntilMs = new ConcurrentHashMap<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
+    private volatile long lookUntilMs;
+    private boolean hasToldOfSilence;
 
-    private FormatOneFence(Transport open, NodeLoop loop, Supplier<Roster> roster) {
+    private OldFormatFence(Transport open, NodeLoop loop, Supplier<Roster> roster, Runnable onClear) {
         this.open = open;
         this.loop = loop;
         this.roster = roster;
+        this.onClear = onClear;
+        lookUntilMs = loop.elapsedMs() + SILENCE_MS;
     }
 
-    /** The transport itself, unless the roster names version 1. */
-    static Transport around(Transport open, NodeLoop loop, Supplier<Roster> roster) {
-        FormatOneFence fence = new FormatOneFence(open, loop, roster);
+    /**
+     * The transport itself, unless the roster names an old version.
+     *
+     * @param onClear runs on the loop while most nodes write no old version, and none is heard to
+     */
+    static Transport around(Transport open, NodeLoop loop, Supplier<Roster> roster, Runnable onClear) {
+        OldFormatFence fence = new OldFormatFence(open, loop, roster, onClear);
         if (!fence.isUp()) {
             return open;
         }
@@ -88,11 +102,14 @@ final class FormatOneFence implements Transport {
         // The roster that a new node is given names version 1, whatever the cluster writes. It has no replicas yet.
         return !isUp()
                 || RosterCopy.isForNewNode(roster.get())
-                || node == self()
                 || request instanceof ReleaseReport.Read
                 || request instanceof RosterCopy.Ask
                 || request instanceof RosterCopy.Offer
-                || loop.elapsedMs() < admittedUntilMs.getOrDefault(node, Long.MIN_VALUE);
+                || isAdmitted(node);
+    }
+
+    private boolean isAdmitted(int node) {
+        return node == self() || loop.elapsedMs() < admittedUntilMs.getOrDefault(node, Long.MIN_VALUE);
     }
 
     private void askAll() {
@@ -104,27 +121,50 @@ final class FormatOneFence implements Transport {
             Futures.mayBeRefused(open.call(member.id(), new ReleaseReport.Read(), BELIEVED_MS)
                     .thenAccept(report -> heard(member.id(), report)));
         }
+        if (!RosterCopy.isForNewNode(roster.get())) {
+            judge(roster.get().members().stream().map(Member::id).toList());
+        }
+    }
+
+    private void judge(List<Integer> nodes) {
+        List<Integer> others = nodes.stream().filter(node -> !isAdmitted(node)).toList();
+        boolean areSilent = loop.elapsedMs() >= lookUntilMs;
+        if (others.isEmpty() || (areSilent && 2 * others.size() < nodes.size())) {
+            onClear.run();
+        } else if (areSilent && !hasToldOfSilence) {
+            hasToldOfSilence = true;
+            LOG.warn(
+                    "this node's data has format version {}, and stays as it is until most nodes run this release."
+                            + " Nodes {} don't answer. Start them on this release (see docs/upgrading.md)",
+                    roster.get().formatVersion(),
+                    others);
+        }
     }
 
     private void heard(int node, ReleaseReport report) {
-        // 0.3.0 speaks version 2, but writes it only once its roster says so.
+        // The release that brought the oldest written version writes it only once its roster says so.
         if (report.newestFormat() > FormatVersion.OLDEST_WRITTEN
                 || Math.min(report.newestFormat(), report.clusterFormat()) >= FormatVersion.OLDEST_WRITTEN) {
             admittedUntilMs.put(node, loop.elapsedMs() + BELIEVED_MS);
             return;
         }
         admittedUntilMs.remove(node);
+        lookUntilMs = loop.elapsedMs() + SILENCE_MS;
         if (warnedOf.add(node)) {
             LOG.warn(
-                    "node {} runs release {} with format version 1, and this release can't serve beside it."
-                            + " Stop all nodes, and start them on this release (see docs/upgrading.md)",
+                    "node {} runs release {} with format version {}, and this release can't serve beside it. {}Stop all"
+                            + " nodes, and start them on this release. Or put the old release back here (see docs/upgrading.md)",
                     node,
-                    report.release());
+                    report.release(),
+                    report.clusterFormat(),
+                    report.newestFormat() == FormatVersion.OLDEST_WRITTEN
+                            ? "Run clickledger upgrade finish against that node, and this one joins. Otherwise: "
+                            : "");
         }
     }
 
     private static <R> CompletableFuture<R> refuse(int node) {
         return CompletableFuture.failedFuture(
-                new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " may still write format version 1"));
+                new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " may still write an old format version"));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
@@ -16,30 +17,33 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A cluster whose roster still names format version 1. */
-class FormatOneTest {
+/** A cluster whose roster still names a format version that is no longer written. */
+class OldFormatTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void itServesBesideNoNodeThatWritesThatVersionAndThenRaisesItUnasked(int newestOfTheEarlier) {
-        World world = ofFormatOne(3);
+    @CsvSource({"1, 1", "1, 2", "2, 2", "2, 3", "3, 3", "2, 4", "3, 4"})
+    void itServesBesideNoNodeThatWritesThatVersionAndThenRaisesItUnasked(int version, int newestOfTheEarlier) {
+        World world = ofFormat(version, 3);
         Scheduler scheduler = world.scheduler();
-        Set<Integer> earlier = new HashSet<>(Set.of(2, 3));
+        Set<Integer> earlier = new HashSet<>(Set.of(3));
         world.onStart((node, _, transport, _) -> {
             if (earlier.contains(node.id())) {
                 transport.serve(
                         ReleaseReport.Read.class,
-                        (_, _) ->
-                                CompletableFuture.completedFuture(new ReleaseReport("earlier", newestOfTheEarlier, 1)));
+                        (_, _) -> CompletableFuture.completedFuture(
+                                new ReleaseReport("earlier", newestOfTheEarlier, version)));
             }
         });
-        world.beginWithFormat(1);
+
         world.nodes().forEach(Node::crash);
         world.nodes().forEach(Node::start);
 
         scheduler.runFor(30_000);
         assertThat(world.nodes()).noneMatch(Node::ready);
+        assertThat(world.nodes().subList(0, 2))
+                .as("a majority that hears an older node")
+                .allMatch(node -> logsOf(node).isEmpty());
 
         earlier.clear();
         world.nodes().subList(1, 3).forEach(Node::crash);
@@ -49,7 +53,7 @@ class FormatOneTest {
         for (Node node : world.nodes()) {
             var report = world.outside().callNode(node.id(), new ReleaseReport.Read(), 1000);
             scheduler.runFor(1000);
-            assertThat(report.join().clusterFormat()).isEqualTo(2);
+            assertThat(report.join().clusterFormat()).isEqualTo(FormatVersion.OLDEST_WRITTEN);
             assertThat(node.ready()).isTrue();
         }
         assertThat(new Inspector(world)
@@ -63,13 +67,16 @@ class FormatOneTest {
     @Test
     @KnownIssue(failsWith = "what keeps the earlier release from reading that it was removed")
     void aNodeThatMissedTheUpgradeCanReadOfItsRemoval() {
-        World world = ofFormatOne(4);
+        World world = ofFormat(1, 4);
         world.trustEveryDisk();
-        world.beginWithFormat(1);
+
         world.nodes().forEach(Node::crash);
         world.nodes().subList(0, 3).forEach(Node::start);
         Inspector inspector = new Inspector(world);
-        inspector.await(ShardId.CONTROL, new RosterChange.Read(), roster -> roster.formatVersion() == 2);
+        inspector.await(
+                ShardId.CONTROL,
+                new RosterChange.Read(),
+                roster -> roster.formatVersion() == FormatVersion.OLDEST_WRITTEN);
 
         inspector.ask(ShardId.CONTROL, new RosterChange.Remove(List.of(4)));
         Roster told = inspector.await(
@@ -82,13 +89,20 @@ class FormatOneTest {
                 .isNull();
     }
 
-    private static World ofFormatOne(int nodes) {
+    private static List<String> logsOf(Node node) {
+        return node.dataDisk().paths(".*/log/log_.*");
+    }
+
+    private static World ofFormat(int version, int nodes) {
         Roster newest = World.founding(Setup.oneShardOfEachKind(), nodes);
-        Roster first = new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), 1, null);
-        return new World(
+        Roster first =
+                new Roster(0, newest.replicas(), newest.lastId(), newest.seats(), newest.targets(), version, null);
+        World world = new World(
                 new Scheduler(1),
                 Setup.oneShardOfEachKind(),
                 nodes,
                 Product.compared(Product.withRoster(Product.replicas(), first)));
+        world.beginWithFormat(version);
+        return world;
     }
 }
