@@ -40,7 +40,7 @@
     <skip.unit>false</skip.unit>
     <skip.simulation>false</skip.simulation>
     <skip.system>false</skip.system>
-    <duckdb.version>2.0.0.1</duckdb.version>
+    <duckdb.version>2.0.1.0</duckdb.version>
     <parquet.version>1.18.2</parquet.version>
     <zstd.version>1.6.0-1</zstd.version>
     <slf4j.version>2.0.20</slf4j.version>

@@ -116,6 +116,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Links into a cold disk that was away were deleted](2027-01-07-cold-links-dropped.md)
 - [Reads of a hung cold share ended everyone's dashboards](2027-01-07-cold-reads-stop-dashboards.md)
 - [A cold share that hung during a move stopped all sealing](2027-01-07-cold-share-stops-sealing.md)
+- [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
 - [A day moved into the bare mount point of a cold disk that was away](2027-01-07-day-moves-under-the-mount.md)
 - [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [A replica that moved kept its cold archive on the data disk](2027-01-07-moved-replica-keeps-cold-files-hot.md)

@@ -162,6 +162,39 @@ class DatabaseTest {
         }
     }
 
+    /** DuckDB 2.0.0 fails this, as it did the recount of a large day: whole chunks take one branch, and few rows pass. */
+    @Test
+    void aJoinsColumnMayBeChosenForSomeChunksOnly() {
+        database.execute("""
+                CREATE TABLE clicks AS SELECT range AS position, range % 10 AS ad_id FROM range(30000);
+                CREATE TABLE ads AS SELECT range AS ad_id, range AS cost FROM range(10)""");
+
+        assertThat(database.number("""
+                SELECT count(*)
+                FROM (SELECT position, if(position // 2048 % 2 = 1, 1, cost) AS paid FROM clicks JOIN ads USING (ad_id))
+                WHERE (position + paid) % 997 = 0"""))
+                .isEqualTo(LongStream.range(0, 30_000)
+                        .filter(position -> (position + (position / 2048 % 2 == 1 ? 1 : position % 10)) % 997 == 0)
+                        .count());
+    }
+
+    @Test
+    void workThatDuckDbFailsIsDoneByTheNextPlan(@TempDir Path folder) {
+        Limits faulty = new Limits(2, 256 << 20, 0).withPlan(new Plan("faulty", "SET max_expression_depth = 1"));
+
+        long optimizersOff = faulty.byAnyPlan(limits -> {
+            try (Database other = new Database(limits, folder)) {
+                return other.number("SELECT len(string_split(current_setting('disabled_optimizers'), ','))");
+            }
+        });
+
+        assertThat(optimizersOff).isGreaterThan(20);
+        assertThatThrownBy(() -> faulty.byAnyPlan(limits ->
+                        database.number("SELECT error('by " + limits.plan().name() + "')")))
+                .hasMessageContaining("by faulty")
+                .satisfies(first -> assertThat(first.getSuppressed()).hasSize(2));
+    }
+
     @Test
     void aMissingNumberIsNotZero() {
         assertThatThrownBy(() -> database.number("SELECT 1 WHERE false")).hasMessageContaining("0 numbers");

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the SQL with the model, on logs whose gaps lie on the borders of the rules and a millisecond beside. */
 @Tag("slow")
@@ -90,6 +91,16 @@ class RecountPropertyTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void agreesWithTheModel(int seed) throws IOException {
+        assertAgreesWithTheModel(seed, Plan.USUAL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, FIRST_BACKFILL_SEED})
+    void soDoesThePlainPlan(int seed) throws IOException {
+        assertAgreesWithTheModel(seed, Plan.PLAIN);
+    }
+
+    private void assertAgreesWithTheModel(int seed, Plan plan) throws IOException {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
         // With many ids every border is met. With few, a file is read only if the right row asks for it.
@@ -102,7 +113,8 @@ class RecountPropertyTest {
         long spillBytes = seed % 3 == 0 ? 0 : 256 << 20;
         assertThat(!many || model.ties() > 0).as("the log has ties").isTrue();
 
-        Limits limits = new Limits(1, 256 << 20, spillBytes, many ? 1_500_000 - seed % 3 * 500_000 : 50_000);
+        Limits limits =
+                new Limits(1, 256 << 20, spillBytes, many ? 1_500_000 - seed % 3 * 500_000 : 50_000).withPlan(plan);
         try (PeriodRecount recount =
                 new PeriodRecount(borders, TestArchive.ONLY_SHARD, folder::resolve, limits, folder)) {
             if (random.nextBoolean()) {
@@ -232,7 +244,8 @@ class RecountPropertyTest {
         List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(many ? 600 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         // With no room for indexes it scans the old days.
-        Limits limits = new Limits(1, 256 << 20, 256 << 20, 3_000_000, seed % 4 == 1 ? Long.MAX_VALUE / 2 : 0);
+        Limits limits =
+                new Limits(1, 256 << 20, 256 << 20, 3_000_000).withReserve(seed % 4 == 1 ? Long.MAX_VALUE / 2 : 0);
         Map<Kind, SegmentFiles.File> carried = new EnumMap<>(Kind.class);
         Set<String> exported = new HashSet<>();
         try (PeriodRecount recount = new PeriodRecount(

@@ -62,7 +62,8 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
-        List<Verified> periods = new Verifier(limits, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash);
+        List<Verified> periods = limits.byAnyPlan(
+                within -> new Verifier(within, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash));
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
     }

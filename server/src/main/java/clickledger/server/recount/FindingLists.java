@@ -117,8 +117,9 @@ public final class FindingLists {
         maker = new RecountThread("recount-list", MAX_WAITING_LISTS, standstill);
         reader = new RecountThread("recount-page", MAX_WAITING_PAGES, standstill);
         this.folder = folder;
-        this.limits =
-                new Limits(1, sealing.memoryBytes() / 4, sealing.spillBytes() / 4).withReserve(sealing.reserveBytes());
+        this.limits = new Limits(1, sealing.memoryBytes() / 4, sealing.spillBytes() / 4)
+                .withReserve(sealing.reserveBytes())
+                .withPlan(sealing.plan());
         this.recounts = recounts;
     }
 
@@ -189,11 +190,14 @@ public final class FindingLists {
     }
 
     private Done make(Read request, LocalArchives from) {
-        try (ShardRecount recount =
-                recounts.start(request.shard(), request.period(), request.carried(), from, limits)) {
-            if (!keep(request.shard(), recount.finish())) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "the node has too little free disk for this list");
+        boolean hadRoom = limits.byAnyPlan(within -> {
+            try (ShardRecount recount =
+                    recounts.start(request.shard(), request.period(), request.carried(), from, within)) {
+                return keep(request.shard(), recount.finish());
             }
+        });
+        if (!hadRoom) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the node has too little free disk for this list");
         }
         making.remove(list(request.shard(), request.period()));
         return Done.DONE;

@@ -22,7 +22,9 @@ import clickledger.core.sealing.Recounting.RecountBuckets;
 import clickledger.core.sealing.Recounting.RecountWindows;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
+import clickledger.recount.EngineException;
 import clickledger.recount.Limits;
+import clickledger.recount.Plan;
 import clickledger.recount.Scratch;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +72,8 @@ public final class RecountService implements AutoCloseable {
     /** Used by the worker alone. */
     private final Map<ShardId, ShardRecount> recounts = new HashMap<>();
 
+    private final EngineFailures failures;
+
     /** Deletes what an earlier run left in the scratch folder. */
     public RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch) {
         this(spec, archives, limits, scratch, STANDSTILL);
@@ -94,6 +98,7 @@ public final class RecountService implements AutoCloseable {
         this.limits = limits;
         this.scratch = scratch;
         this.findings = new FindingLists(scratch.resolve(FINDINGS), limits, archives, this::newRecount, standstill);
+        this.failures = new EngineFailures(scratch);
         Scratch.delete(scratch.resolve(FINDINGS));
         Scratch.deleteLeftovers(scratch);
     }
@@ -188,7 +193,9 @@ public final class RecountService implements AutoCloseable {
     }
 
     private synchronized Job startJob(Recount request) {
-        Job job = new Job(run(request.shard(), request.period(), recount -> {
+        // A second opinion by the same plan would repeat a wrong result of the engine.
+        Limits ifNew = request.ownIndexes() ? urgent().withPlan(Plan.PLAIN) : urgent();
+        Job job = new Job(run(request.shard(), request.period(), ifNew, recount -> {
             findings.keep(request.shard(), recount.finish());
             if (request.ownIndexes()) {
                 recount.requireOwnIndexes();
@@ -197,7 +204,7 @@ public final class RecountService implements AutoCloseable {
         }));
         jobs.put(request, job);
         // The seal doesn't wait for this. A failure is logged, and a recount makes the indexes that it lacks.
-        var _ = run(request.shard(), request.period(), ShardRecount::indexAhead);
+        var _ = run(request.shard(), request.period(), urgent(), ShardRecount::indexAhead);
         Futures.whenDone(
                 job.result(),
                 (_, failure) -> CompletableFuture.delayedExecutor(
@@ -212,7 +219,7 @@ public final class RecountService implements AutoCloseable {
 
     private <T> CompletableFuture<T> whenWhole(ShardId shard, int period, Function<ShardRecount, T> query) {
         return requireWhole(shard, period)
-                .thenCompose(_ -> run(shard, period, recount -> query.apply(recount.finish())));
+                .thenCompose(_ -> run(shard, period, urgent(), recount -> query.apply(recount.finish())));
     }
 
     /** Refuses at once, where a recount would first wait for its turn. */
@@ -235,33 +242,38 @@ public final class RecountService implements AutoCloseable {
     }
 
     /** For work that the seal waits for. */
-    private <T> CompletableFuture<T> run(ShardId shard, int period, Function<ShardRecount, T> work) {
-        return run(shard, period, limits.withThreadsUpTo(Math.min(mostThreads, worker.spareCores())), work);
+    private Limits urgent() {
+        return limits.withThreadsUpTo(Math.min(mostThreads, worker.spareCores()));
     }
 
     /** @param ifNew a recount keeps the limits with which it began */
     private <T> CompletableFuture<T> run(ShardId shard, int period, Limits ifNew, Function<ShardRecount, T> work) {
         return worker.submit(() -> {
+            Limits next = ifNew.afterFailures(failures.of(shard, period));
             try {
-                return work.apply(recountOf(shard, period, ifNew));
+                return failures.counting(shard, period, () -> work.apply(recountOf(shard, period, next)));
             } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
-                throw refusalFor(shard, period, failure);
+                throw refusalFor(shard, period, ifNew, failure);
             }
         });
     }
 
-    private Refusal refusalFor(ShardId shard, int period, Throwable failure) {
+    private Refusal refusalFor(ShardId shard, int period, Limits ifNew, Throwable failure) {
         Throwable cause = Refusal.unwrap(failure);
         ShardRecount recount = recounts.get(shard);
         if (cause instanceof Refusal && (recount == null || recount.isSound())) {
             // The replica was not ready, and the next request goes on from here.
             return new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
         }
+        String outlook = cause instanceof EngineException
+                ? "; it will try "
+                        + ifNew.afterFailures(failures.of(shard, period)).plan().name()
+                : "";
         if (!worker.isClosed()) {
-            LOG.warn("The recount of {} for {} failed", shard, BillingCalendar.name(period), failure);
+            LOG.warn("The recount of {} for {} failed{}", shard, BillingCalendar.name(period), outlook, failure);
         }
         discard(shard);
-        return new Refusal(Refusal.Code.UNAVAILABLE, Recounting.FAILED + cause.getMessage());
+        return new Refusal(Refusal.Code.UNAVAILABLE, Recounting.FAILED + cause.getMessage() + outlook);
     }
 
     private ShardRecount recountOf(ShardId shard, int period, Limits ifNew) {

@@ -34,6 +34,7 @@ import clickledger.core.sealing.Seal;
 import clickledger.recount.Hashing;
 import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
+import clickledger.recount.Plan;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.testkit.KnownIssue;
@@ -74,6 +75,9 @@ class RecountServiceTest {
     private static final long START_MS = PERIOD * DAY_MS;
     private static final long CUT_MS = START_MS + DAY_MS;
     private static final long MAX_COST = 1_000_000_000_000L;
+
+    /** DuckDB itself fails the recount's statements under it. */
+    private static final Plan FAULTY = new Plan("the faulty plan", "SET max_expression_depth = 1");
 
     private final List<ArchivedSegment> segments = new CopyOnWriteArrayList<>();
     private final List<Long> missing = new ArrayList<>();
@@ -205,6 +209,83 @@ class RecountServiceTest {
         assertThat(index).doesNotExist();
         assertThat(result()).isEqualTo(before).isNotSameAs(before);
         assertThat(reads).hasPositiveValue();
+    }
+
+    @Test
+    void afterTwoFailuresOfTheEngineItTriesAnotherPlan() {
+        archive("a", 1, START_MS);
+        archive("a", 1, START_MS);
+        Recounting.Result right = result();
+        restartWith(FAULTY);
+
+        assertThatThrownBy(this::result)
+                .hasMessageContainingAll(Recounting.FAILED + "DuckDB: ", "it will try the faulty plan");
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(
+                        () -> assertThatThrownBy(this::result).hasMessageContaining("it will try the plain plan"));
+
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> result().equals(right));
+    }
+
+    @Test
+    void aDamagedFileIsNoFailureOfTheEngine() throws IOException {
+        archive("a", 1, START_MS);
+        Files.write(store.directory().resolve(store.list().getFirst()), new byte[] {1});
+
+        assertThatThrownBy(this::result).hasMessageContaining("has changed").hasMessageNotContaining("it will try");
+
+        endService();
+        assertThat(new EngineFailures(scratch).of(SHARD, PERIOD)).isZero();
+    }
+
+    /** The folder is copied in the middle of a recount, which is how a crash would leave it. */
+    @Test
+    void twoCrashesInARecountLeadToAnotherPlanToo() {
+        archive("a", 1, START_MS);
+        for (int crash = 0; crash < 2; crash++) {
+            Path left = scratch.resolveSibling("after crash " + crash);
+            onOpen = _ -> copyFiles(scratch, left);
+            result();
+            onOpen = _ -> {};
+            endService();
+            scratch = left;
+            restartWith(crash == 0 ? Plan.USUAL : FAULTY);
+        }
+
+        assertThat(result().partitions()).hasSize(1);
+    }
+
+    @Test
+    void aSecondOpinionAndAListDoNotDependOnTheUsualPlan() {
+        archive("a", 1, START_MS - DAY_MS);
+        archive("a", 2, START_MS - DAY_MS);
+        archive("b", 1, START_MS);
+        restartWith(FAULTY);
+
+        assertThat(result(true).partitions()).hasSize(1);
+        FindingLists.Read list = new FindingLists.Read(SHARD, PERIOD - 1, true, 0, 10, null);
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> service.findings(list).join().conflicts().size() == 1);
+    }
+
+    private void restartWith(Plan plan) {
+        endService();
+        service = new RecountService(
+                spec(START_MS - 2000 * DAY_MS, 0),
+                new Archives(),
+                new Limits(1, 1 << 28, 1 << 28).withPlan(plan),
+                scratch);
+    }
+
+    private static void copyFiles(Path from, Path to) {
+        try (Stream<Path> files = Files.list(from)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.write(Files.createDirectories(to).resolve(file.getFileName()), Files.readAllBytes(file));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test
