@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalPorts;
+import clickledger.cluster.config.NodeConfig;
 import clickledger.support.Ports;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
@@ -172,6 +173,15 @@ class ReleaseTest {
     }
 
     @Test
+    void theNodesOfALocalClusterGetTheUsersJavaOptions() throws Exception {
+        assertThat(succeed("""
+                trap './clickledger local down --dir local' EXIT
+                CLICKLEDGER_JAVA_OPTIONS=' -Dfirst=1  -Dsecond=2' ./clickledger local up --dir local --nodes 1 --port %d
+                tr '\\0' ' ' </proc/$(cat local/node-1/pid)/cmdline
+                """.formatted(port))).contains(" -Dfirst=1 -Dsecond=2 ");
+    }
+
+    @Test
     void aPrimedInstallationStartsNodesFromItsCacheUntilAJarChanges() throws Exception {
         String options = "./clickledger node --config cluster/node-1 --print-jvm-options";
         succeed("./clickledger init --out cluster --set data.dir=data --set memory.heap=512m --node 127.0.0.1:" + port);
@@ -190,6 +200,19 @@ class ReleaseTest {
                         .start());
         awaitHealthy();
         assertThat(sendClick(1)).contains("\"accepted\":1");
+
+        if (NodeConfig.machineMemoryBytes() > 40L << 30) {
+            succeed("sed -i s/512m/40g/ cluster/node-1/node.properties");
+            assertThat(succeed(options)).contains("-Xmx40960m", "-XX:AOTCache=");
+            nodes.get(1).destroyForcibly().waitFor();
+            nodes.put(
+                    1,
+                    shell("CLICKLEDGER_JAVA_OPTIONS='-XX:AOTMode=on -Xms256m -XX:MaxNewSize=128m -XX:-AlwaysPreTouch'"
+                                    + " exec ./clickledger node --config cluster/node-1")
+                            .redirectOutput(home.resolve("node-1.log").toFile())
+                            .start());
+            awaitHealthy();
+        }
 
         succeed("touch lib/clickledger-core-*.jar");
         assertThat(succeed(options)).doesNotContain("AOTCache");

@@ -8,6 +8,7 @@ import clickledger.cli.api.Output;
 import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.node.CreationOptions;
+import clickledger.cli.node.Pointers;
 import clickledger.cli.node.WarmStart;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.Setting;
@@ -113,7 +114,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         if (fault.kind != null && generatorCores != null && cores == null) {
             throw new IllegalArgumentException("give --cores too, or a restarted node inherits --generator-cores");
         }
-        if (WarmStart.ofThisInstallation().filter(WarmStart::exists).isEmpty()) {
+        if (WarmStart.ofThisInstallation(Pointers.COMPRESSED)
+                .filter(WarmStart::exists)
+                .isEmpty()) {
             output.progress("the nodes start cold; run clickledger prime first, as you would in production");
         }
         if (load.scenario == Scenario.AGED) {

@@ -2,6 +2,7 @@ package clickledger.cli.local;
 
 import clickledger.cli.Main;
 import java.util.List;
+import java.util.Scanner;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +16,12 @@ public record Launch(List<String> prefix, List<String> jvmOptions, String mainCl
 
     /** For a short life on few cores, where the optimizing compiler costs more than it saves. */
     public static final Launch BRIEF = PLAIN.with(List.of("-XX:TieredStopAtLevel=1"));
+
+    /** With the options that the launcher gives to a node which is started by itself. */
+    public static Launch asUserWants() {
+        String options = System.getenv().getOrDefault("CLICKLEDGER_JAVA_OPTIONS", "");
+        return PLAIN.with(new Scanner(options).tokens().toList());
+    }
 
     public Launch with(List<String> moreJvmOptions) {
         return new Launch(

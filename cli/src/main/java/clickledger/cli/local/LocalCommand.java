@@ -53,7 +53,7 @@ public final class LocalCommand {
                             + " shows; run restore again, or choose another folder, or delete that file if the nodes have served since");
         }
         if (only != null) {
-            LocalCluster.open(target.directory).node(only).start(Launch.PLAIN);
+            LocalCluster.open(target.directory).node(only).start(Launch.asUserWants());
         } else if (LocalCluster.exists(target.directory)) {
             LocalCluster cluster = LocalCluster.open(target.directory);
             requireUnchanged(cluster, creation);
@@ -94,7 +94,7 @@ public final class LocalCommand {
 
     private static void startNew(LocalCluster cluster) throws IOException {
         try {
-            cluster.start(Launch.PLAIN);
+            cluster.start(Launch.asUserWants());
             cluster.awaitReady();
         } catch (IOException e) {
             cluster.kill();
@@ -106,7 +106,7 @@ public final class LocalCommand {
     private static void startAgain(LocalCluster cluster) throws IOException {
         boolean wasDown =
                 cluster.nodes().stream().allMatch(node -> node.process().isEmpty());
-        cluster.start(Launch.PLAIN);
+        cluster.start(Launch.asUserWants());
         if (wasDown || cluster.founding().mayFound()) {
             cluster.awaitReady();
         }

@@ -101,7 +101,7 @@ final class Enlisting {
                     cluster.addNode(idAt(nodes, cluster.memberInSlot(slot).url()), slot, machine.settings);
             RosterCopy.write(node.configDir(), addresses(nodes));
             SeenTokens.forget(new LocalDisk(node.configDir()));
-            node.start(Launch.PLAIN);
+            node.start(Launch.asUserWants());
         }
     }
 

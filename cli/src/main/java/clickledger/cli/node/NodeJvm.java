@@ -11,12 +11,17 @@ public final class NodeJvm {
     private NodeJvm() {}
 
     public static List<String> options(NodeConfig config) {
-        List<String> options = new ArrayList<>(tuning(config));
-        WarmStart.ofThisInstallation().filter(WarmStart::exists).ifPresent(cache -> options.addAll(cache.options()));
+        Pointers pointers = Pointers.forHeap(Replicas.jvmHeapBytes(config));
+        List<String> options = new ArrayList<>(coldOptions(config));
+        options.addAll(pointers.options());
+        WarmStart.ofThisInstallation(pointers)
+                .filter(WarmStart::exists)
+                .ifPresent(cache -> options.addAll(cache.options()));
         return options;
     }
 
-    private static List<String> tuning(NodeConfig config) {
+    /** Without the cache, and what must match it. */
+    public static List<String> coldOptions(NodeConfig config) {
         long heapMb = Replicas.jvmHeapBytes(config) >> 20;
         return List.of(
                 "-Xmx" + heapMb + "m",

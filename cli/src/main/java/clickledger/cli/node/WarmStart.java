@@ -27,9 +27,9 @@ public record WarmStart(Path file) {
     private static final String SUFFIX = ".aot";
     private static final int KEY_DIGITS = 16;
 
-    /** Where this installation's cache is, or would be. Empty unless the class path is all jars, as the JVM requires. */
-    public static Optional<WarmStart> ofThisInstallation() {
-        return of(System.getProperty("java.class.path"), Runtime.version().toString());
+    /** Where this installation's cache for such a heap is, or would be. Empty unless the class path is all jars, as the JVM requires. */
+    public static Optional<WarmStart> ofThisInstallation(Pointers pointers) {
+        return of(System.getProperty("java.class.path"), Runtime.version() + " " + pointers);
     }
 
     static Optional<WarmStart> of(String classPath, String jvmVersion) {
