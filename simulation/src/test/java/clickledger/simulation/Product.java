@@ -22,6 +22,7 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
+import clickledger.storage.ids.TableShape;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
 import java.util.List;
@@ -33,6 +34,8 @@ import java.util.function.BiFunction;
 final class Product {
     /** By node, since no answer may depend on how much memory a replica has. */
     private static final long[] ID_MEMORY_BYTES = {1 << 20, 1, 16 << 10};
+
+    private static final int TABLE_PART_LINES = 16;
 
     /** The node that has the most of it. */
     static final int ROOMY_NODE = 3;
@@ -137,6 +140,10 @@ final class Product {
     static ClickShard.Builder clicks(int node, ArchiveFormat archive) {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
-                SegmentedIdIndex.factory(idBytes, idBytes / 8), RunVerdictStore.FACTORY, archive, MAX_OUTBOX_BYTES);
+                SegmentedIdIndex.factory(
+                        () -> idBytes, () -> idBytes / 8, new TableShape(TABLE_PART_LINES, node % 2, 2)),
+                RunVerdictStore.FACTORY,
+                archive,
+                MAX_OUTBOX_BYTES);
     }
 }

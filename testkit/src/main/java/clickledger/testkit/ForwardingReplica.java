@@ -32,6 +32,11 @@ public abstract class ForwardingReplica implements Replica {
     }
 
     @Override
+    public boolean canLead() {
+        return real.canLead();
+    }
+
+    @Override
     public void leadershipChanged(boolean leading) {
         real.leadershipChanged(leading);
     }

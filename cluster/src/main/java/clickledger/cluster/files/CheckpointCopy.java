@@ -4,6 +4,7 @@ import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.FileRef;
+import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
 import java.util.HashSet;
 import java.util.List;
@@ -129,7 +130,10 @@ public final class CheckpointCopy {
         FileRef file = named.file();
         progress.copied.remove(file.name());
         if (named.isAmong(ownFiles)) {
-            return loop.blocking(() -> folder.dropForeignLink(file))
+            return loop.blocking(() -> {
+                        dropCachesIfWrong(file);
+                        return folder.dropForeignLink(file);
+                    })
                     .thenCompose(_ -> copier.ifRoomToReplace(file, () -> search(file, node)));
         }
         return loop.blocking(() -> {
@@ -139,6 +143,15 @@ public final class CheckpointCopy {
                     return Done.DONE;
                 })
                 .thenCompose(_ -> search(file, node));
+    }
+
+    /** A cache knows a file by its checksum, which a wrong one shares with the right one. */
+    private void dropCachesIfWrong(FileRef file) {
+        if (files.isWrong(file)) {
+            copier.store().listWorkingFiles("").stream()
+                    .filter(name -> name.endsWith(FileStore.CACHE_SUFFIX))
+                    .forEach(copier.store()::delete);
+        }
     }
 
     /** The newest checkpoint is often the busy leader's. Most of it is the archive, which every replica has. */

@@ -2,6 +2,7 @@ package clickledger.cluster.group;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.StallTimer;
+import clickledger.cluster.net.Duty;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Follower;
@@ -21,7 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ public final class Leadership {
     private StallTimer commits = new StallTimer(RaftNetwork.TICK_MS);
     private @Nullable Leader leader;
     private @Nullable LateFollowers late;
-    private IntPredicate computes = _ -> true;
+    private IntFunction<Duty> duties = _ -> Duty.COMPUTING;
     private boolean ended;
 
     private record Heard(MemberId member, Fitness fitness, long sinceMs) {}
@@ -128,15 +129,15 @@ public final class Leadership {
         withLeader(_ -> raft.stepDown());
     }
 
-    /** Says how to tell whether a node's replica has the shard's present state. */
-    public void setComputes(IntPredicate test) {
-        computes = test;
+    /** Says how to tell the duty of a node's replica. */
+    public void setDuties(IntFunction<Duty> ofNode) {
+        duties = ofNode;
     }
 
     /** The {@link #candidates} that could take over now. */
     public List<MemberId> successors(long fitForMs) {
         return candidates(fitForMs).stream()
-                .filter(member -> computes.test(member.node()))
+                .filter(member -> duties.apply(member.node()) == Duty.COMPUTING)
                 .toList();
     }
 
@@ -240,7 +241,8 @@ public final class Leadership {
         if (leader != null && late != null) {
             List<MemberId> storing = new ArrayList<>();
             for (Follower follower : leader.followers()) {
-                if (!computes.test(follower.id().node())) {
+                Duty duty = duties.apply(follower.id().node());
+                if (duty == Duty.STORING || duty == Duty.WARMING) {
                     storing.add(follower.id());
                 }
             }

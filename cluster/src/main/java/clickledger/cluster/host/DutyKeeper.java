@@ -10,6 +10,7 @@ import clickledger.cluster.machine.StallTimer;
 import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Compute;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Replica;
@@ -49,11 +50,14 @@ final class DutyKeeper {
     private final HostServices services;
     private final ReplicaKeeper keeper;
     private final ShardId shard;
+    private final LeaderSpread spread;
     private final Demand demand = new Demand();
     private final FollowerChoice choice;
     private final StallTimer replay = new StallTimer(RaftHost.CHECK_MS);
 
-    private volatile Duty duty = Duty.COMPUTING;
+    /** Storing, warming, building, computing: a replica takes them in this order, and begins with the third. */
+    private volatile Duty duty = Duty.BUILDING;
+
     private volatile boolean isInGrace;
     private long switchingMs;
     private boolean kindCanStore;
@@ -61,7 +65,8 @@ final class DutyKeeper {
     private Set<Integer> asked = Set.of();
     private long askedMs;
 
-    DutyKeeper(HostServices services, ReplicaKeeper keeper, ShardId shard) {
+    DutyKeeper(HostServices services, ReplicaKeeper keeper, ShardId shard, LeaderSpread spread) {
+        this.spread = spread;
         this.services = services;
         this.keeper = keeper;
         this.shard = shard;
@@ -69,9 +74,9 @@ final class DutyKeeper {
     }
 
     void opened(RaftMember member) {
-        member.leadership().setComputes(node -> {
+        member.leadership().setDuties(node -> {
             ReplicaReport report = services.peers().replica(node, shard);
-            return report == null || report.duty() == Duty.COMPUTING;
+            return report == null ? Duty.COMPUTING : report.duty();
         });
     }
 
@@ -89,17 +94,28 @@ final class DutyKeeper {
                 if (duty == Duty.WARMING) {
                     LOG.info("{} computes, after warming for {} ms", shard, switchingMs);
                     services.duties().warmed();
-                    duty = Duty.COMPUTING;
+                    duty = Duty.BUILDING;
                 }
+                checkBuild();
                 isInGrace = false;
             }
             case State.Stopping _ -> {
                 isInGrace = false;
-                duty = Duty.COMPUTING;
+                duty = Duty.BUILDING;
                 demand.need();
             }
             default -> {}
         }
+    }
+
+    /** Whether it can't lead yet, and has no other way to say that to nodes of 0.4.1 than by not catching up. */
+    boolean hidesBuild() {
+        ReplicaInstance instance = keeper.instance();
+        return instance != null && !instance.onlyStores && !instance.canLead() && !tellsOfBuilds();
+    }
+
+    private boolean tellsOfBuilds() {
+        return services.peers().directory().allows(FormatGate.SERVING_WHILE_BUILDING);
     }
 
     /** Whether it is between two duties, and has not been for long. For any thread. */
@@ -114,9 +130,14 @@ final class DutyKeeper {
         ReplicaReport report = plain.get();
         RaftMember member = keeper.member();
         boolean switching = wasInGrace || isInGrace;
-        Duty now = duty;
+        Duty now = duty == Duty.BUILDING && !(shard.kind() == ShardId.Kind.CLICK && tellsOfBuilds())
+                ? Duty.COMPUTING
+                : duty;
         if (report.leading() || member == null || (now == Duty.COMPUTING && !switching)) {
             return report;
+        }
+        if (now == Duty.BUILDING && !switching) {
+            return report.asBuilding();
         }
         RaftMember.Status status = member.status();
         return new ReplicaReport(
@@ -128,7 +149,8 @@ final class DutyKeeper {
                 status.voterNodes(),
                 now == Duty.STORING,
                 now == Duty.WARMING,
-                false);
+                false,
+                now == Duty.BUILDING);
     }
 
     /** Answers {@link Compute}. */
@@ -140,6 +162,7 @@ final class DutyKeeper {
 
     void check(RaftMember member) {
         checkGrace(member);
+        checkBuild();
         if (!kindCanStore) {
             demand.need();
             follow("every replica of its kind computes");
@@ -148,7 +171,7 @@ final class DutyKeeper {
         List<Integer> voters = member.status().voterNodes();
         Map<Integer, ReplicaReport> reports = services.peers().replicas(shard);
         takeTurn(member, voters, reports);
-        if (duty == Duty.COMPUTING && replay.stalledMs() == RELIEF_MS) {
+        if ((duty == Duty.COMPUTING || duty == Duty.BUILDING) && replay.stalledMs() == RELIEF_MS) {
             Compute.askAllThatStore(services.shards(), shard);
         }
         if (member.leadership().isElected()) {
@@ -164,6 +187,24 @@ final class DutyKeeper {
         follow(need.orElse("too few others compute"));
     }
 
+    /** No entry may come to tell a replica that has been elected meanwhile that it leads. */
+    private void checkBuild() {
+        ReplicaInstance instance = keeper.instance();
+        if (instance == null) {
+            return;
+        }
+        if (duty == Duty.COMPUTING && !instance.canLead()) {
+            // A new shard's replica that lags gets its first state only now.
+            duty = Duty.BUILDING;
+        } else if (duty == Duty.BUILDING && instance.canLead()) {
+            duty = Duty.COMPUTING;
+            services.peers().announce();
+        }
+        if (instance.member.leadership().isElected() && !instance.isLeading() && instance.canLead()) {
+            instance.applier.wake();
+        }
+    }
+
     private void checkGrace(RaftMember member) {
         ReplicaInstance instance = keeper.instance();
         if (instance != null && instance.isOpen()) {
@@ -177,8 +218,9 @@ final class DutyKeeper {
         }
     }
 
-    /** Clicks must not wait for a replica to warm, so one that doesn't compute passes the lead on as soon as it can. */
+    /** Clicks must not wait for a replica to warm, so one that can't lead passes the lead on as soon as it can. */
     void elected() {
+        checkBuild();
         if (!seeksSuccessor && duty != Duty.COMPUTING) {
             seekSuccessor();
             demand.need();
@@ -190,6 +232,7 @@ final class DutyKeeper {
         RaftMember member = keeper.member();
         ReplicaInstance instance = keeper.instance();
         seeksSuccessor = false;
+        checkBuild();
         if (member == null
                 || !member.leadership().isElected()
                 || duty == Duty.COMPUTING
@@ -223,6 +266,10 @@ final class DutyKeeper {
         }
         if (duty == Duty.STORING) {
             return Optional.empty();
+        }
+        // It would drop its table of ids, and need it again in seconds.
+        if (shard.kind() == ShardId.Kind.CLICK && spread.awaitsLead(shard)) {
+            return Optional.of("the lead is to come home");
         }
         // The next instance would not know which files are overdue, and the node would pass for healthy.
         boolean isSettled = instance != null
@@ -263,7 +310,7 @@ final class DutyKeeper {
                 hasLeader |= report.leading();
                 warming += report.warming() ? 1 : 0;
                 computing += report.computes() ? 1 : 0;
-                relied += report.computes() && !isAvoided(node) ? 1 : 0;
+                relied += report.canLead() && !isAvoided(node) ? 1 : 0;
             }
         }
         if (computing >= needed) {
@@ -308,18 +355,22 @@ final class DutyKeeper {
                 load);
     }
 
-    /** If the leader falls silent, those that compute stand first. Ledgers go round the other way, or one node would win all of its leads. */
+    /** If the leader falls silent, those that can lead stand first. Ledgers go round the other way, or one node would win all of its leads. */
     private void takeTurn(RaftMember member, List<Integer> voters, Map<Integer, ReplicaReport> reports) {
         services.peers().leader(shard).ifPresent(leader -> {
             List<Integer> ring = inTurnAfter(leader, voters).toList();
             List<Integer> order = shard.kind() == ShardId.Kind.LEDGER ? ring.reversed() : ring;
             int turn = order.stream()
-                    .sorted(Comparator.comparing(node ->
-                            !reports.containsKey(node) || !reports.get(node).computes()))
+                    .sorted(Comparator.comparing(node -> readinessOf(reports.get(node))))
                     .toList()
                     .indexOf(services.self());
             member.timing().setTurns(byPlace -> turn < 0 ? byPlace : turn);
         });
+    }
+
+    /** The least is the nearest to leading. */
+    private static int readinessOf(@Nullable ReplicaReport report) {
+        return report == null || !report.computes() ? 2 : report.canLead() ? 0 : 1;
     }
 
     /** The other voters, going round from that node, so that none is first in every shard. */

@@ -27,6 +27,9 @@ final class LeaderSpread {
     /** Its own shards get there first. Another's lead would have to move a second time, and each move holds up its requests. */
     private static final long HOME_FIRST_MS = 5000;
 
+    /** From a node's start until its leads have come home, with time to catch up. */
+    private static final long HOMECOMING_MS = 2 * MIN_FIT_MS;
+
     private static final long MOVE_GAP_MS = 1000;
 
     /** A node may seem fit and still fail as a leader. So the wait before it gets the same lead again doubles each time. */
@@ -44,12 +47,14 @@ final class LeaderSpread {
     private final Map<Move, Made> moves = new HashMap<>();
     private final Map<ShardId.Kind, Homes> homesByKind = new EnumMap<>(ShardId.Kind.class);
     private final HostServices services;
+    private final long startedMs;
     private long nextLookMs;
     private final Map<ShardId, Long> nextLookMsByShard = new HashMap<>();
 
     LeaderSpread(HostServices services) {
         this.services = services;
-        nextLookMs = services.nowMs();
+        startedMs = services.nowMs();
+        nextLookMs = startedMs;
     }
 
     /** Who takes over from a leader that must go. If its node is stopping there is time to choose one that has warmed up. */
@@ -87,8 +92,9 @@ final class LeaderSpread {
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
                 .filter(peer -> !leadership.isAvoided(peer))
-                .filter(peer -> avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer) ? 1 : 2))
-                .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer))
+                .filter(peer ->
+                        avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer.node()) ? 1 : 2))
+                .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer.node()))
                 .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
                         .thenComparing(bestFirst(shard, leadership)));
         Optional<MemberId> better =
@@ -132,11 +138,18 @@ final class LeaderSpread {
         }
         return Comparator.comparing((MemberId peer) -> !settled.contains(peer))
                 .thenComparing(peer -> leads.getOrDefault(peer.node(), 0L))
-                .thenComparing(peer -> !isHome(shard, peer))
+                .thenComparing(peer -> !isHome(shard, peer.node()))
                 .thenComparing(peer -> allLeads.getOrDefault(peer.node(), 0L));
     }
 
-    private boolean isHome(ShardId shard, MemberId peer) {
+    /** Whether this node has just started, and the shard's lead is likely to come home to it once it has been fit for long enough. */
+    boolean awaitsLead(ShardId shard) {
+        return services.nowMs() - startedMs < HOMECOMING_MS
+                && !services.health().isAvoided()
+                && isHome(shard, services.self());
+    }
+
+    private boolean isHome(ShardId shard, int home) {
         Map<ShardId, List<Integer>> voters = new HashMap<>();
         for (Peers.NodeView node : services.peers().nodes()) {
             for (ReplicaReport replica : node.replicas()) {
@@ -153,7 +166,7 @@ final class LeaderSpread {
                         (_, known) -> known != null && known.areFor(voters)
                                 ? known
                                 : new Homes(voters, services.placement()::nodes))
-                .isHome(shard, peer.node());
+                .isHome(shard, home);
     }
 
     private boolean isPassing(ShardId shard) {

@@ -129,6 +129,7 @@ final class MemberWatch {
         } else if ((instance.isLeading()
                         || (known != null && instance.isOpen() && instance.appliedIndex() >= known.commitIndex()))
                 && !instance.awaitsFiles()
+                && !keeper.duty.hidesBuild()
                 && member.isProven()) {
             admission = null;
             keeper.on(new Event.CaughtUp());
@@ -239,6 +240,7 @@ final class MemberWatch {
         boolean ready = instance != null
                 && instance.isOpen()
                 && !instance.isSlowToOpen()
+                && !keeper.duty.hidesBuild()
                 && (instance.hasCaughtUp() || !instance.awaitsFiles())
                 && (instance.isLeading() || member.backlogBytes() < MAX_FIT_BACKLOG_BYTES);
         return ready || keeper.duty.isSwitching() ? null : "it is still catching up";

@@ -172,6 +172,11 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         return replica != null && !loop.isStopped();
     }
 
+    boolean canLead() {
+        Replica open = replica;
+        return open != null && open.canLead();
+    }
+
     boolean isSlowToOpen() {
         Replica open = replica;
         return open != null && open.isSlowToOpen();
@@ -273,7 +278,7 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
     @Override
     public void wake() {
         applier.wake();
-        if ((onlyStores || !caughtUp) && member.leadership().isElected()) {
+        if ((!caughtUp || !canLead()) && member.leadership().isElected()) {
             services.loop().execute(onElected);
         }
     }

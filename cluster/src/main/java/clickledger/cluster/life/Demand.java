@@ -26,7 +26,7 @@ public final class Demand {
     public enum Others {
         TOO_FEW,
         ENOUGH_ONCE_WARM,
-        /** Only with one that should not be relied on, or without a leader. */
+        /** Only with one that should not be relied on or can't lead yet, or without a leader. */
         BARELY_ENOUGH,
         ENOUGH
     }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param leading true once it leads and can take requests
  * @param voters the nodes that vote in its group, as far as it knows
  * @param failing whether it has failed more than once since it last served, or has not served for ten minutes, so that nobody should wait for its start
+ * @param building see {@link Duty#BUILDING}
  */
 public record ReplicaReport(
         ShardId shard,
@@ -21,27 +22,37 @@ public record ReplicaReport(
         List<Integer> voters,
         @Since(3) boolean storing,
         @Since(3) boolean warming,
-        @Since(4) boolean failing) {
+        @Since(4) boolean failing,
+        @Since(5) boolean building) {
 
     public ReplicaReport(
             ShardId shard, boolean serving, boolean leading, long term, long appliedIndex, List<Integer> voters) {
-        this(shard, serving, leading, term, appliedIndex, voters, false, false, false);
+        this(shard, serving, leading, term, appliedIndex, voters, false, false, false, false);
     }
 
     public Duty duty() {
-        return storing ? Duty.STORING : warming ? Duty.WARMING : Duty.COMPUTING;
+        return storing ? Duty.STORING : warming ? Duty.WARMING : building ? Duty.BUILDING : Duty.COMPUTING;
     }
 
     /** Whether it has the shard's present state. */
     public boolean computes() {
+        return serving && !storing && !warming;
+    }
+
+    /** Whether it computes, and could take the lead at once. */
+    public boolean canLead() {
         return serving && duty() == Duty.COMPUTING;
     }
 
     public ReplicaReport notServing() {
-        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, failing);
+        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, failing, building);
+    }
+
+    public ReplicaReport asBuilding() {
+        return new ReplicaReport(shard, serving, false, term, appliedIndex, voters, false, false, failing, true);
     }
 
     public ReplicaReport asFailing() {
-        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, true);
+        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, true, building);
     }
 }

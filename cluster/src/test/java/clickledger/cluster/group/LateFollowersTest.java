@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.machine.ManualNodeLoop;
+import clickledger.cluster.net.Duty;
 import clickledger.raft.MemberId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ class LateFollowersTest {
         computing = group.get(1);
         storing = group.get(2);
         storing.afterSync = () -> storingSyncs++;
-        leader.raft.leadership().setComputes(node -> node != 3);
+        leader.raft.leadership().setDuties(node -> node == 3 ? Duty.STORING : Duty.COMPUTING);
         loop.runUntil(() -> leader.raft.status().leading());
         waitsOf(50);
         storingSyncs = 0;
@@ -77,7 +78,7 @@ class LateFollowersTest {
 
     @Test
     void aFollowerThatComputesAgainGetsEachEntryAtOnce() {
-        leader.raft.leadership().setComputes(_ -> true);
+        leader.raft.leadership().setDuties(_ -> Duty.COMPUTING);
         loop.runFor(HEARTBEAT_MS);
         storingSyncs = 0;
 

@@ -86,6 +86,11 @@ final class UnbornShard implements Replica {
     }
 
     @Override
+    public boolean canLead() {
+        return born == null || born.canLead();
+    }
+
+    @Override
     public void leadershipChanged(boolean nowLeading) {
         leading = nowLeading;
         if (born != null) {

@@ -5,11 +5,11 @@ package clickledger.core.io;
  * a request or choose an encoding. It never chooses older rules.
  */
 public enum FormatGate {
-    ;
+    /** A replica serves while it builds its table of ids, and says so. Until then it has not caught up before it can lead. */
+    SERVING_WHILE_BUILDING(5);
 
     private final int since;
 
-    @SuppressWarnings("UnusedMethod") // Right after a release there are no gates.
     FormatGate(int since) {
         this.since = since;
     }

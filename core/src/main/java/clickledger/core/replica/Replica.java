@@ -83,7 +83,7 @@ public interface Replica {
         return false;
     }
 
-    /** If not, it is never told that it leads, even if its member has won an election. */
+    /** If not, it is never told that it leads, even if its member has won an election. The host asks again and again, on any thread. */
     default boolean canLead() {
         return true;
     }

@@ -33,6 +33,7 @@ public final class Disk {
         this.shard = shard;
     }
 
+    /** It lists no caches, which belong to no checkpoint. */
     public FileStore files() {
         return new FileStore() {
             @Override
@@ -56,7 +57,7 @@ public final class Disk {
             @Override
             public List<String> list() {
                 return with(now -> now.list(shard + "/files").stream()
-                        .filter(name -> !name.startsWith("."))
+                        .filter(name -> !name.startsWith(".") && !name.endsWith(CACHE_SUFFIX))
                         .toList());
             }
 

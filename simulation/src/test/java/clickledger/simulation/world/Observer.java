@@ -129,12 +129,17 @@ class Observer implements Replica {
         appliedIndex = index;
         Object result = replica.apply(index, entry);
         program.checkAlive();
-        if (canLead()
+        if (!(replica instanceof StoringReplica)
                 && !program.node().decidesWrongly()
                 && !group.mayDiffer(program.node().id())) {
             group.applied(index, result);
         }
         return result;
+    }
+
+    @Override
+    public boolean canLead() {
+        return replica.canLead();
     }
 
     @Override

@@ -29,6 +29,11 @@ final class Candidates {
         }
     }
 
+    /** How many places have any. */
+    long places() {
+        return pairs.longStream().mapToInt(pair -> (int) pair).distinct().count();
+    }
+
     void forEachNewestFirst(Visitor visitor) {
         long[] sorted = pairs.elements();
         Arrays.sort(sorted, 0, pairs.size());

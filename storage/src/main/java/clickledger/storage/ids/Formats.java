@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.io.CheckedFile;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import java.nio.ByteBuffer;
 import java.util.Locale;
@@ -10,6 +11,7 @@ import java.util.Locale;
 final class Formats {
     static final String PREFIX = IdIndex.FILE_PREFIX;
     static final String MENDED_PREFIX = PREFIX + "mended-";
+    static final String STRIPE_PREFIX = PREFIX + "table-";
     static final String SPILL_SUFFIX = ".spill";
     static final int VERSION = 1;
 
@@ -38,6 +40,10 @@ final class Formats {
 
     static String spillName(long number) {
         return PREFIX + number + SPILL_SUFFIX;
+    }
+
+    static String stripeName(HashRange stripe) {
+        return STRIPE_PREFIX + stripe.prefix() + FileStore.CACHE_SUFFIX;
     }
 
     static void requireVersion(long version, String what) {

@@ -6,6 +6,7 @@ import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.ids.IdTable;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.Repeats;
@@ -48,9 +49,14 @@ public final class SegmentedIdIndex implements IdIndex {
             LongSupplier tableBudgetBytes,
             LongSupplier bufferBudgetBytes,
             IdHash hash,
-            int maxPartLines) {
+            TableShape shape) {
         Settings(int segmentRows, long tableBudgetBytes, long bufferBudgetBytes, IdHash hash, int maxPartLines) {
-            this(segmentRows, () -> tableBudgetBytes, () -> bufferBudgetBytes, hash, maxPartLines);
+            this(
+                    segmentRows,
+                    () -> tableBudgetBytes,
+                    () -> bufferBudgetBytes,
+                    hash,
+                    new TableShape(maxPartLines, 2, 2));
         }
     }
 
@@ -88,10 +94,14 @@ public final class SegmentedIdIndex implements IdIndex {
         bufferBudgetBytes = settings.bufferBudgetBytes();
         hash = settings.hash();
         segments = new Segments(files, archive, state, settings.bufferBudgetBytes());
-        segments.deleteOrphans(state, warmed != null);
+        boolean hasStripes = settings.shape().hasStripes(segments.live().ids());
+        segments.deleteOrphans(
+                state,
+                name -> (warmed != null && name.endsWith(Formats.SPILL_SUFFIX))
+                        || (hasStripes && name.endsWith(FileStore.CACHE_SUFFIX)));
         table = warmed != null
                 ? warmed
-                : new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.maxPartLines());
+                : new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.shape());
         finder = new IdFinder(segments, table);
         lookup = new EntryLookup(hash, segments, finder);
         filters = new OldIdFilters(() -> bufferBudgetBytes.getAsLong() / 4);
@@ -110,15 +120,16 @@ public final class SegmentedIdIndex implements IdIndex {
      *     speed. Half a byte an id is needed whatever the budget
      * @param bufferBudgetBytes for its segments, on the heap. One is full at a quarter of it, since three more may be unwritten
      */
-    public static Factory factory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes) {
-        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes);
+    public static Factory factory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes, TableShape shape) {
+        return new BudgetedFactory(tableBudgetBytes, bufferBudgetBytes, shape);
     }
 
     public static Factory factory(long tableBudgetBytes, long bufferBudgetBytes) {
-        return factory(() -> tableBudgetBytes, () -> bufferBudgetBytes);
+        return factory(() -> tableBudgetBytes, () -> bufferBudgetBytes, TableShape.forCores(1));
     }
 
-    private record BudgetedFactory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes) implements Factory {
+    private record BudgetedFactory(LongSupplier tableBudgetBytes, LongSupplier bufferBudgetBytes, TableShape shape)
+            implements Factory {
         @Override
         public IdIndex open(ClusterSpec spec, FileStore files, ArchivedRows archive, byte @Nullable [] state) {
             return new SegmentedIdIndex(settings(spec), files, archive, state);
@@ -164,12 +175,13 @@ public final class SegmentedIdIndex implements IdIndex {
 
         private Settings settings(ClusterSpec spec) {
             return new Settings(
-                    spec.segmentRows(),
-                    tableBudgetBytes,
-                    bufferBudgetBytes,
-                    new IdHash(spec.hashKey()),
-                    FingerprintTable.DEFAULT_MAX_PART_LINES);
+                    spec.segmentRows(), tableBudgetBytes, bufferBudgetBytes, new IdHash(spec.hashKey()), shape);
         }
+    }
+
+    @Override
+    public IdTable table() {
+        return table;
     }
 
     @Override
@@ -310,7 +322,7 @@ public final class SegmentedIdIndex implements IdIndex {
             throw new IllegalStateException("the open segment must be rolled before a checkpoint");
         }
         IndexState state = segments.state();
-        FingerprintTable.Live live = segments.live();
+        LiveSegments live = segments.live();
         return () -> {
             IdCheckpoint written = state.write();
             table.update(live);

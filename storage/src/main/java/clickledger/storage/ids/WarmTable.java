@@ -5,10 +5,9 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileStore;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the {@link FingerprintTable} of an index before that opens, which takes 20 s for 300 million ids. */
+/** Builds the {@link FingerprintTable} of an index before that opens, so that it can lead at once. */
 final class WarmTable implements IdIndex.Warming {
     /** A table reads only locators. */
     private static final ArchivedRows NO_ROWS = new ArchivedRows() {
@@ -32,17 +31,7 @@ final class WarmTable implements IdIndex.Warming {
     private final FileStore files;
     private @Nullable Built built;
 
-    private record Built(FingerprintTable table, FingerprintTable.Live live) {
-        /** Whether those segments follow from its own. It can't go back, and one of another history would miss duplicates. */
-        boolean leadsTo(FingerprintTable.Live next) {
-            return next.first() >= live.first()
-                    && next.end() >= live.end()
-                    && LongStream.range(next.first(), live.end())
-                            .allMatch(number -> live.get(number)
-                                    .writeLocator()
-                                    .equals(next.get(number).writeLocator()));
-        }
-    }
+    private record Built(FingerprintTable table, Coverage coverage) {}
 
     WarmTable(SegmentedIdIndex.Settings settings, FileStore files) {
         this.settings = settings;
@@ -51,13 +40,14 @@ final class WarmTable implements IdIndex.Warming {
 
     @Override
     public void advanceTo(byte[] state) {
-        FingerprintTable.Live next = liveOf(IndexState.decode(state, files, NO_ROWS));
+        LiveSegments next = liveOf(IndexState.decode(state, files, NO_ROWS));
         FingerprintTable table = takeTableFor(next);
         built = new Built(
                 table == null
-                        ? new FingerprintTable(next, files, settings.tableBudgetBytes(), settings.maxPartLines())
+                        ? new FingerprintTable(next, files, settings.tableBudgetBytes(), settings.shape())
                         : table,
-                next);
+                Coverage.of(next));
+        built.table().finishBuild();
     }
 
     @Override
@@ -75,9 +65,9 @@ final class WarmTable implements IdIndex.Warming {
     }
 
     /** Null if it has none that can be brought to those segments. */
-    private @Nullable FingerprintTable takeTableFor(FingerprintTable.Live next) {
+    private @Nullable FingerprintTable takeTableFor(LiveSegments next) {
         try {
-            if (built == null || !built.leadsTo(next)) {
+            if (built == null || !built.coverage().leadsTo(next)) {
                 return null;
             }
             FingerprintTable table = built.table();
@@ -89,10 +79,10 @@ final class WarmTable implements IdIndex.Warming {
         }
     }
 
-    private static FingerprintTable.Live liveOf(IndexState state) {
+    private static LiveSegments liveOf(IndexState state) {
         List<Segment> kept = state.segments();
         long first = state.borders().firstLive();
-        return new FingerprintTable.Live(
+        return new LiveSegments(
                 first,
                 kept.subList((int) (first - state.borders().firstKept()), kept.size()),
                 kept.isEmpty() ? 0 : kept.getLast().info().lastStampMs());

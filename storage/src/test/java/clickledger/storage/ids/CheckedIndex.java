@@ -102,6 +102,13 @@ final class CheckedIndex implements AutoCloseable {
         return appendProbed(List.of(probe(attempts)));
     }
 
+    /** As a follower, which looks nothing up. */
+    void appendNew(List<Attempt> attempts) {
+        attempts.forEach(attempt -> apply(attempt, null));
+        Repeats none = new Repeats(new int[0], new int[0], new int[0]);
+        index.appendAttempts(new AttemptRows(AttemptRows.pack(attempts)), nowMs, none, (_, _) -> {});
+    }
+
     List<Decision> appendProbed(List<Probed> parts) {
         List<Attempt> attempts =
                 parts.stream().flatMap(part -> part.attempts().stream()).toList();

@@ -124,12 +124,10 @@ final class IdIndexBenchmark {
 
     private SegmentedIdIndex open(byte[] state) {
         var settings = new SegmentedIdIndex.Settings(
-                1_000_000,
-                BUDGET_BYTES,
-                Runtime.getRuntime().maxMemory() / 8,
-                new IdHash(1),
-                FingerprintTable.DEFAULT_MAX_PART_LINES);
-        return new SegmentedIdIndex(settings, files, archive, state);
+                1_000_000, BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8, new IdHash(1), TableShape.PART_LINES);
+        SegmentedIdIndex opened = new SegmentedIdIndex(settings, files, archive, state);
+        opened.table().finishBuild();
+        return opened;
     }
 
     private void append(Mix mix) throws Exception {

@@ -301,8 +301,8 @@ class SegmentedIdIndexTest {
     void aTableGivesMemoryBackWhenItsBudgetFalls() throws Exception {
         AtomicLong budgetBytes = new AtomicLong(1 << 20);
         checked.close();
-        checked = new CheckedIndex(
-                new SegmentedIdIndex.Settings(5000, budgetBytes::get, () -> 12_500, new IdHash(7), 1024));
+        checked = new CheckedIndex(new SegmentedIdIndex.Settings(
+                5000, budgetBytes::get, () -> 12_500, new IdHash(7), new TableShape(1024, 2, 2)));
         for (int segment = 0; segment < 30; segment++) {
             appendNew(5000);
         }

@@ -19,7 +19,7 @@ class SlabsTest {
     void partsThatAreBuiltAgainAndAgainNeverOverlapWasteLittleAndAreAllGivenBack(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<MemorySegment> parts = new ArrayList<>();
-        int most = FingerprintTable.DEFAULT_MAX_PART_LINES;
+        int most = TableShape.PART_LINES;
         for (int step = 0; step < 1000; step++) {
             parts.add(allocate(random.nextInt(most / 2, most)));
             if (parts.size() > 200) {

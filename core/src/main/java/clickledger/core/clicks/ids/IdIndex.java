@@ -105,6 +105,8 @@ public interface IdIndex extends AutoCloseable {
         KnownClick clickOf(String clickId, @Nullable FiledClick filed);
     }
 
+    IdTable table();
+
     /** The position that the next attempt or verdict gets. */
     long nextPosition();
 
@@ -120,7 +122,7 @@ public interface IdIndex extends AutoCloseable {
     /** The same for attempts that are those of the probes, joined in order. */
     Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs);
 
-    /** Does the part of a lookup that no later attempt can change. It reads no locator and no row. The array must not change. */
+    /** Does the part of a lookup that no later attempt can change. Once the {@link #table} is built, it reads no locator and no row. The array must not change. */
     Probe probe(AttemptRows attempts);
 
     /** Makes the reads that a probe's tasks could not, and so throws the damage that its lookup would meet. */

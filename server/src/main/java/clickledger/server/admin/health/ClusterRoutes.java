@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class ClusterRoutes {
     private final SealCache seals;
     private final TokenCache tokens;
     private final long startedNanos = System.nanoTime();
+    private volatile boolean wasReady;
 
     /**
      * The cluster as one node sees it. What needs a shard that doesn't answer is null.
@@ -163,6 +165,9 @@ public final class ClusterRoutes {
     private Readiness readiness() {
         long runningMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
         Ready.obstacle(node.nodes().get(), node.cutOffFrom().get(), node.self(), runningMs)
+                .or(() -> wasReady
+                        ? Optional.empty()
+                        : Ready.whyStillStarting(node.nodes().get(), node.self(), runningMs))
                 .ifPresent(obstacle -> {
                     throw Problem.unavailable(obstacle);
                 });
@@ -172,6 +177,7 @@ public final class ClusterRoutes {
         Ready.whyAvoided(node.nodes().get(), node.self()).ifPresent(why -> {
             throw new Problem(503, "avoided", why);
         });
+        wasReady = true;
         return new Readiness(true);
     }
 

@@ -28,6 +28,19 @@ final class Ready {
                 .map(why -> "this node is avoided, because " + why.detail());
     }
 
+    /**
+     * Whoever restarts the nodes in turn stops the next once this one is ready, and this one may then have to lead. Ask only
+     * until the node has been ready once, or another node's death would make this one unready.
+     */
+    static Optional<String> whyStillStarting(List<NodeView> nodes, int self, long runningMs) {
+        return nodes.stream()
+                .filter(view -> view.member().id() == self && runningMs < START_MS)
+                .flatMap(view -> view.replicas().stream())
+                .filter(ReplicaReport::building)
+                .findFirst()
+                .map(replica -> replica.shard() + " is building its table of ids");
+    }
+
     static Optional<String> obstacle(List<NodeView> nodes, Set<ShardId> cutOffFrom, int self, long runningMs) {
         if (!cutOffFrom.isEmpty()) {
             return Optional.of("this node cannot reach the leader of "

@@ -6,7 +6,6 @@ import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.DutyCounts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.AvoidedNodes;
-import clickledger.cluster.net.Duty;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.offload.OffloadService;
@@ -249,7 +248,12 @@ final class ClusterMetrics {
         samples.gauge("replica_applied_index", "Its last applied log entry.", shard, replica.appliedIndex());
         samples.gauge(
                 "replica_computing", "0 while it only stores the log, or warms.", shard, flag(replica.computes()));
-        if (replica.duty() != Duty.COMPUTING || (id.kind() != ShardId.Kind.CLICK && !replica.leading())) {
+        samples.gauge(
+                "replica_building",
+                "1 while it can't lead for want of its table of ids.",
+                shard,
+                flag(replica.building()));
+        if (replica.storing() || replica.warming() || (id.kind() != ShardId.Kind.CLICK && !replica.leading())) {
             return CompletableFuture.completedFuture(samples);
         }
         return switch (id.kind()) {
