@@ -32,7 +32,6 @@ final class TableKeeper {
     private final Loop loop;
     private final IdIndex ids;
     private final IdTable table;
-    private long turn;
     private long lookedMs;
     private long lookedPosition;
 
@@ -80,8 +79,7 @@ final class TableKeeper {
             return;
         }
         boolean isBusy = ids.nextPosition() - lookedPosition > BUSY_ROWS_PER_MS * (loop.elapsedMs() - lookedMs);
-        long own = turn++;
-        loop.whenDone(loop.blocking(() -> table.save(own)), (bytes, failure) -> {
+        loop.whenDone(loop.blocking(table::saveSome), (bytes, failure) -> {
             if (failure != null) {
                 LOG.warn(
                         "{} cannot save its table of ids: {}",

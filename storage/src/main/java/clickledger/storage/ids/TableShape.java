@@ -38,9 +38,13 @@ public record TableShape(int maxPartLines, int stripeBits, int builders) {
         return range.depth() == stripeBits;
     }
 
+    int stripes() {
+        return 1 << stripeBits;
+    }
+
     /** They repeat. */
     HashRange stripe(long number) {
-        return new HashRange(stripeBits, Math.floorMod(number, 1 << stripeBits));
+        return new HashRange(stripeBits, Math.floorMod(number, stripes()));
     }
 
     private void addSteps(HashRange range, long ids, List<HashRange> steps) {

@@ -106,7 +106,7 @@ class IdIndexPropertyTest {
                     checked.append(traffic.verdict());
                 }
                 waitAside(checked, waiting, traffic, maxBatch, aside);
-                checked.index.table().save(step);
+                checked.index.table().saveSome();
                 if (random.nextInt(steps) < 100) {
                     IdIndex before = checked.index;
                     disturb(checked, traffic, random);

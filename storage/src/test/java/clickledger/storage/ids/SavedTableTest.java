@@ -252,7 +252,9 @@ class SavedTableTest {
     }
 
     private static long save(CheckedIndex index) {
-        return LongStream.range(0, STRIPES).map(index.index.table()::save).sum();
+        return LongStream.range(0, STRIPES)
+                .map(_ -> index.index.table().saveSome())
+                .sum();
     }
 
     private int loadedStripes() {

@@ -23,11 +23,11 @@ public interface IdTable {
     boolean isWorthSaving();
 
     /**
-     * Saves the stripe whose turn it is, unless its file is recent enough. One call at a time.
+     * Looks at the next few stripes, and saves the first whose file is not recent enough. One call at a time.
      *
      * @return the bytes written
      */
-    long save(long turn);
+    long saveSome();
 
     /** Deletes what was saved. Call it before the build. */
     void forgetSaved();
