@@ -2,7 +2,8 @@ package clickledger.cli.local;
 
 import clickledger.cli.Main;
 import java.util.List;
-import java.util.Scanner;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,11 @@ public record Launch(List<String> prefix, List<String> jvmOptions, String mainCl
     /** With the options that the launcher gives to a node which is started by itself. */
     public static Launch asUserWants() {
         String options = System.getenv().getOrDefault("CLICKLEDGER_JAVA_OPTIONS", "");
-        return PLAIN.with(new Scanner(options).tokens().toList());
+        return PLAIN.with(Pattern.compile("\\S+")
+                .matcher(options)
+                .results()
+                .map(MatchResult::group)
+                .toList());
     }
 
     public Launch with(List<String> moreJvmOptions) {

@@ -361,7 +361,7 @@ final class DutyKeeper {
             List<Integer> ring = inTurnAfter(leader, voters).toList();
             List<Integer> order = shard.kind() == ShardId.Kind.LEDGER ? ring.reversed() : ring;
             int turn = order.stream()
-                    .sorted(Comparator.comparing(node -> readinessOf(reports.get(node))))
+                    .sorted(Comparator.comparingInt(node -> readinessOf(reports.get(node))))
                     .toList()
                     .indexOf(services.self());
             member.timing().setTurns(byPlace -> turn < 0 ? byPlace : turn);
