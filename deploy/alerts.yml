@@ -291,7 +291,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The cluster time is {{ $value | humanizeDuration }} from the machines' clocks. If they are right, run: clickledger clock --confirm TIME"
+          summary: "The cluster time is {{ $value | humanizeDuration }} from the machines' clocks. For what to do, run: clickledger clock"
           runbook: docs/runbooks.md#clustertimeapart
 
       - alert: ClockWrong

@@ -36,7 +36,7 @@ The other leaders may be offered the repeated request, but a click counts once, 
 **Tests,** in `BacklogTest`. `aLeadThatKeepsMovingDoesNotHoldUpTheFirstStep` is expected to fail, and passed with the first option. `aBacklogWhoseRequestsDieWithALeaderIsNotPassed` failed with that option, and passes without it.
 `aLeadThatKeepsMovingHoldsLiveClicksForADayAtMost` shows the day's limit, where one node keeps its lead. The script was not run again, since the rule is unchanged.
 
-**Script.** `system-tests/src/test/resources/known-issues/operator/flapping_node_holds_the_time.py`.
+**Ended** in 0.5.0, which [has no pull](../decisions/2027-01-10-leap-after-a-full-stop.md).
 In its one run, with a hang in every 68 s, the bug did not show. The guess is that the doubling wait then keeps the leads away. It now has the 93 s of the run above, and was not run with them.
 
 ## The long view

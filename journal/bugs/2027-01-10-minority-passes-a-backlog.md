@@ -2,7 +2,7 @@
 
 **Found by** the independent check of [the catch-up amid faults](2027-01-10-flapping-node-holds-the-time.md), made by a model. It is new with that fix.
 
-**The promise.** A sender that waits for one shard [holds the time](../../docs/time.md#rules), and no node has the long view while a shard goes on under a leader out of its reach.
+**The promise.** A sender that waits for one shard [holds the time](../../docs/time.md), and no node has the long view while a shard goes on under a leader out of its reach.
 
 **How it showed.** Five real nodes with `replicas=3` and five click shards were stopped for 20 h, and then each was offered live clicks. From 150 s to 940 s after the start, two voters of one shard were cut off from the other three nodes.
 A sender that was 12 h behind the stop used those three, and repeated its waiting rows every 7 s. At 900 s the small side leapt to 29 h past its front, while the large side stayed at 12.5 h.

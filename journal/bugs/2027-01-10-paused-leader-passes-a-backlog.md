@@ -2,7 +2,7 @@
 
 **Found by** the independent check of [the catch-up amid faults](2027-01-10-flapping-node-holds-the-time.md), made by a model. It is new with that fix.
 
-**The promise.** A sender that works through its backlog in order, and retries at least every 50 s, [loses none of it](../../docs/time.md#rules) to `too_old`.
+**The promise.** A sender that works through its backlog in order, and retries at least every 50 s, [loses none of it](../../docs/time.md) to `too_old`.
 
 **How it showed.** Three real nodes were stopped for 20 h, and then each was offered live clicks. A click shard's leader got `SIGSTOP` 45 s after the start, and `SIGCONT` at 915 s.
 A sender that was 12 h behind the stop began at 70 s, and the other two nodes confirmed its clicks. Seconds after the pause, all three were 29 h past its front, and its clicks were `too_old`.

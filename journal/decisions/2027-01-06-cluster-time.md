@@ -1,5 +1,7 @@
 # Cluster time
 
+The pull by traffic was [replaced in 0.5.0](2027-01-10-leap-after-a-full-stop.md). The rest holds.
+
 **Problem.** A stamp was the leader's wall clock, if a majority agreed within 2 s. That guards against one wrong clock, but machines
 usually share a time server. With all clocks three days ahead for some seconds, today and tomorrow were sealed, every real click was
 `too_old` for two days, `status` said healthy, and three more backups pruned the last good one.

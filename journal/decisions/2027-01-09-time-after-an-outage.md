@@ -1,5 +1,7 @@
 # Time after an outage or a restore
 
+The pull that this page designs was [replaced in 0.5.0](2027-01-10-leap-after-a-full-stop.md).
+
 The rules for ending a lag were patched in three releases, and each patch left a new case. This page starts from what must hold, for stops of 10 minutes to 13 days,
 with 5% of clicks up to 6 h late, several senders, repeats of whole requests, and live traffic beside them.
 

@@ -73,7 +73,7 @@ public final class ClickLedgerSinkTask extends SinkTask {
 
     /**
      * A partition with an unconfirmed record is read again from there, which gives the others their turn. If Connect put
-     * the same records again instead, one partition could pull a lagging cluster's time a day past the others.
+     * the same records again instead, the others' backlogs would grow too old while one waits for a lagging cluster time.
      */
     @Override
     public void put(Collection<SinkRecord> records) {

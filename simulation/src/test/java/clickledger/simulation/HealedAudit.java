@@ -25,7 +25,7 @@ record HealedAudit(World world) {
 
     /** A dropped log's last write is kept for 48 h, also where its replica has left. */
     private static final Pattern OF_THE_NODE = Pattern.compile(
-            "disk\\.label|arrival|mends|last-word|clock|offloaded|offload-cache/[^/]+|[^/]+/log\\.dropped/\\d+/.*");
+            "disk\\.label|arrival|mends|last-word|clock(\\.leaps)?|offloaded|offload-cache/[^/]+|[^/]+/log\\.dropped/\\d+/.*");
 
     /** All that a child may keep when its plan was called off. */
     private static final String OF_ANY_MEMBER = "log/.*|files/\\.work.*";

@@ -85,7 +85,7 @@ final class Readers {
             watermarks.merge(shard, watermarkMs, Math::max);
             revisions.merge(ad, shown, Math::max);
             scheduler.check(
-                    watermarkMs >= watermarkBefore && watermarkMs <= time.nowMs() + TOLERATED_SKEW_MS,
+                    watermarkMs >= watermarkBefore && watermarkMs <= time.latestMs() + TOLERATED_SKEW_MS,
                     WATERMARK_IS_TRUE,
                     () -> shard + " shows " + watermarkMs + " after " + watermarkBefore + ", at " + time.nowMs());
             scheduler.check(

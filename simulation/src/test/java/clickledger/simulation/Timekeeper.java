@@ -1,5 +1,7 @@
 package clickledger.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
@@ -14,6 +16,8 @@ final class Timekeeper {
 
     private final World world;
     private long manualMs;
+    private long aheadMs;
+    private boolean operatorIsAway;
 
     Timekeeper(World world) {
         this.world = world;
@@ -23,9 +27,35 @@ final class Timekeeper {
         }
     }
 
-    /** No shard should be further than this, but for the tolerated skew of a real clock. */
+    /** The true time. */
     long nowMs() {
         return world.spec().manualClock() ? manualMs : world.wallClockMs();
+    }
+
+    /** No shard should be further than this, but for the tolerated skew of a real clock. */
+    long latestMs() {
+        return nowMs() + aheadMs;
+    }
+
+    /** Before a false leap of that length. */
+    void mayRunAheadBy(long leapMs) {
+        aheadMs = leapMs;
+    }
+
+    /** The operator takes a false leap back, and the true time reaches the stamps that it has left. */
+    void endRunningAhead() {
+        if (aheadMs > 0) {
+            Node node = world.nodes().getFirst();
+            var confirmed = world.outside().callNode(node.id(), new ClockStatus.Confirm(nowMs()), TIMEOUT_MS);
+            world.scheduler().runFor(TIMEOUT_MS);
+            assertThat(confirmed).isCompleted();
+            advanceTo(latestMs());
+            aheadMs = 0;
+        }
+    }
+
+    void setOperatorAway(boolean away) {
+        operatorIsAway = away;
     }
 
     void advanceTo(long timeMs) {
@@ -41,6 +71,9 @@ final class Timekeeper {
     /** As an operator would, after days have passed while all nodes were down. A node whose wall clock is wrong refuses. */
     private void confirmLeaps() {
         world.scheduler().after(CONFIRM_EVERY_MS, this::confirmLeaps);
+        if (operatorIsAway) {
+            return;
+        }
         world.nodes().stream().filter(Node::clockLags).findFirst().ifPresent(node -> {
             var _ = world.outside().callNode(node.id(), new ClockStatus.Confirm(world.wallClockMs()), TIMEOUT_MS);
         });

@@ -124,7 +124,7 @@ final class TokenUsers {
                         Secrets.sha256(ADMIN_SECRET),
                         false,
                         List.of(),
-                        () -> new ClockStatus(scheduler.nowMs(), scheduler.nowMs(), false, 0)),
+                        () -> new ClockStatus(scheduler.nowMs(), scheduler.nowMs(), 0)),
                 new OnNodeLoop(machine, scheduler));
         transport.serve(TokenCache.Refresh.class, (_, _) -> cache.refresh());
         Holder holder = holders.computeIfAbsent(node.configDisk(), _ -> new Holder());

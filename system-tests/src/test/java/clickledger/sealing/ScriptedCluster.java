@@ -14,7 +14,6 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.WindowKey;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
@@ -242,9 +241,6 @@ class ScriptedCluster implements ReplicaContext, Shards {
     public long clockLagMs() {
         return 0;
     }
-
-    @Override
-    public void offered(AttemptRows attempts) {}
 
     @Override
     public boolean diskLow() {

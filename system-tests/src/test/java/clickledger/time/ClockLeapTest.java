@@ -3,6 +3,7 @@ package clickledger.time;
 import static clickledger.contract.ManualCluster.eventually;
 import static clickledger.support.Command.clickledger;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import clickledger.cli.local.LocalCluster;
 import clickledger.client.ClickLedgerClient;
@@ -24,11 +25,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -179,11 +183,44 @@ class ClockLeapTest {
         try (EmbeddedCluster cluster = start(false)) {
             awaitAnswer(Instant.now(), "accepted");
             restart(cluster, Duration.ofHours(9));
-            eventually().until(() -> run("status").err().contains("behind the machines' clocks"));
 
             assertThat(eventually().until(() -> send(Instant.now().plus(shift)), ClockLeapTest::isFromALeader))
                     .isEqualTo("accepted");
             run("status", "--wait").succeeded();
+        }
+    }
+
+    @Test
+    void fullStopsShareHalfADayAcrossRestartsAndStatusLeadsThroughTheRest() throws IOException {
+        try (EmbeddedCluster cluster = start(true)) {
+            Instant late = Instant.now().minus(Duration.ofHours(6));
+            awaitAnswer(Instant.now(), "accepted");
+            run("status", "--wait").succeeded();
+
+            restart(cluster, Duration.ofHours(11));
+            assertThat(eventually().until(() -> send(Instant.now().plus(shift)), ClockLeapTest::isFromALeader))
+                    .isEqualTo("accepted");
+            awaitAnswer(late, "accepted");
+            run("status", "--wait").succeeded();
+
+            restart(cluster, Duration.ofHours(13));
+            awaitAnswer(Instant.now().plus(shift), "clickledger clock");
+            eventually().until(() -> run("status").out().contains("run: clickledger clock --confirm TIME"));
+
+            restart(cluster, Duration.ofHours(30));
+            Matcher step = Pattern.compile("in steps.*--confirm (\\S+Z)").matcher("");
+            eventually().until(() -> step.reset(run("status").out()).find());
+            assertThat(Instant.parse(step.group(1)))
+                    .isCloseTo(Instant.now().plus(Duration.ofHours(23)), within(4, ChronoUnit.MINUTES));
+            // It is refused for a minute from the first leap.
+            eventually()
+                    .atMost(Duration.ofMinutes(3))
+                    .until(() -> run("clock", "--confirm", step.group(1)).exitCode() == 0);
+            awaitAnswer(Instant.parse(step.group(1)), "accepted");
+            awaitAnswer(Instant.now().plus(shift), "clickledger clock");
+
+            run("clock", "--confirm", Instant.now().plus(shift).toString()).succeeded();
+            awaitAnswer(Instant.now().plus(shift), "accepted");
         }
     }
 

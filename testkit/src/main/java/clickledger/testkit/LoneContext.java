@@ -3,7 +3,6 @@ package clickledger.testkit;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
@@ -85,9 +84,6 @@ public abstract class LoneContext<F extends FileStore> implements ReplicaContext
     public long clockLagMs() {
         return 0;
     }
-
-    @Override
-    public void offered(AttemptRows attempts) {}
 
     @Override
     public void mended(Derived kind, String detail) {

@@ -26,7 +26,7 @@ public final class ClockCommand implements Callable<Integer> {
     @Option(
             names = "--confirm",
             paramLabel = "TIME",
-            description = "The true time, to within 5 min. After a restore, also a time on the way there.")
+            description = "The true time, to within 5 min, or a step on the way there.")
     private @Nullable String confirm;
 
     @Override
@@ -47,7 +47,15 @@ public final class ClockCommand implements Callable<Integer> {
         output.line("machines' clocks  %s", wallClock);
         if (Math.abs(clock.required("lag_ms").longValue()) > SAME_WITHIN_MS) {
             output.line("Check the machines' time against a source that they don't use. If it is wrong, set it right.");
-            output.line("If it is right, add: --confirm %s", wallClock);
+            String step = clock.path("next_step").stringValue(null);
+            if (step == null) {
+                output.line("If it is right, add: --confirm %s", wallClock);
+            } else {
+                output.line(
+                        "If it is right, wait until all senders are through or get retry, and add: --confirm %s", step);
+                output.line(
+                        "Repeat that until no lag is left. If no sender has a backlog, add: --confirm %s", wallClock);
+            }
             output.line("A leap forward seals the days that it passes, and that can't be undone.");
         }
     }

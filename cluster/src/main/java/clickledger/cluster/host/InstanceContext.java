@@ -5,7 +5,6 @@ import clickledger.cluster.machine.Steps;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatException;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
@@ -197,11 +196,6 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     @Override
     public OptionalLong openGapFromMs() {
         return services.peers().clock().openGapFromMs();
-    }
-
-    @Override
-    public void offered(AttemptRows attempts) {
-        services.peers().clock().offered(shard(), instance.member.status().term(), attempts);
     }
 
     @Override

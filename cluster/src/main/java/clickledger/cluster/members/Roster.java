@@ -162,12 +162,16 @@ public record Roster(
      * @param votersByLeader a shard's voters by the word of its leader, or none if no leader is heard
      */
     public boolean isQuorum(List<Integer> nodes, Function<ShardId, List<Integer>> votersByLeader) {
-        return nodes.size() > Math.min(replicas, seats.size()) / 2
-                || (!targets.isEmpty()
-                        && targets.stream()
-                                .map(target -> votersByLeader.apply(target.shard()))
-                                .allMatch(voters ->
-                                        voters.stream().filter(nodes::contains).count() > voters.size() / 2));
+        return nodes.size() > Math.min(replicas, seats.size()) / 2 || carriesEveryShard(nodes, votersByLeader);
+    }
+
+    /** Whether these nodes are most of the voters of each shard. */
+    public boolean carriesEveryShard(List<Integer> nodes, Function<ShardId, List<Integer>> votersByLeader) {
+        return !targets.isEmpty()
+                && targets.stream()
+                        .map(target -> votersByLeader.apply(target.shard()))
+                        .allMatch(voters ->
+                                voters.stream().filter(nodes::contains).count() > voters.size() / 2);
     }
 
     /** Where the shard ought to be. */

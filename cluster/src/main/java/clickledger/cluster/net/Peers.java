@@ -5,16 +5,13 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
-import clickledger.cluster.time.LeadWatch;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
-import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,9 +39,6 @@ public final class Peers {
     private static final long ROUND_MS = 500;
     private static final long TIMEOUT_MS = 2000;
 
-    /** Long enough for the heartbeats to reach every node. */
-    private static final long TELL_FAILED_CLICKS_MS = 15_000;
-
     private final Transport transport;
     private final NodeLoop loop;
     private final Directory directory;
@@ -69,9 +63,7 @@ public final class Peers {
     private volatile Set<ShardId> cutOffFrom = Set.of();
     private volatile AvoidedNodes.@Nullable Why wish;
     private volatile boolean closed;
-    private volatile long clicksFailUntilMs = Long.MIN_VALUE;
     private long sequence;
-    private long roundAtMs;
 
     /** How a node is doing. */
     public enum State {
@@ -98,7 +90,11 @@ public final class Peers {
         }
     }
 
-    /** Sent to each peer, which answers with its own. */
+    /**
+     * Sent to each peer, which answers with its own.
+     *
+     * @param clicksFail ignored. Only nodes of 0.4.1 set it
+     */
     @Format("net.heartbeat")
     record Heartbeat(
             long bootId,
@@ -296,45 +292,12 @@ public final class Peers {
 
     private void beatForever() {
         loop.schedule(ROUND_MS, this::beatForever);
-        // After a pause of its own, what this node knows of the leaders is stale.
-        clock.led(loop.elapsedMs() - roundAtMs > 2 * TIMEOUT_MS ? List.of() : clickLeads());
-        roundAtMs = loop.elapsedMs();
         clock.tick();
         cutOffFrom = distantLeaders.look(nodes(), leaders::containsKey, loop.elapsedMs());
         Heartbeat own = ownHeartbeat();
         Set<Integer> fellows = new HashSet<>();
         own.replicas().forEach(replica -> fellows.addAll(replica.voters()));
         beat(rounds.next(peerIds(), fellows), own);
-    }
-
-    /** Notes that a shard has not stored the clicks that this node had for it. */
-    void clicksFailed() {
-        clicksFailUntilMs = loop.elapsedMs() + TELL_FAILED_CLICKS_MS;
-    }
-
-    private boolean clicksFail() {
-        return loop.elapsedMs() < clicksFailUntilMs;
-    }
-
-    private boolean saysClicksFail(int node) {
-        Heartbeat heartbeat = latest.get(node);
-        return heartbeat != null && heartbeat.clicksFail() && isUp(node);
-    }
-
-    /** Empty unless every click shard has a leader in reach, and takes the clicks of every node. */
-    List<LeadWatch.Lead> clickLeads() {
-        if (clicksFail() || peerIds().stream().anyMatch(this::saysClicksFail)) {
-            return List.of();
-        }
-        List<LeadWatch.Lead> leads = new ArrayList<>();
-        for (ShardId shard : directory.shardMap().map(ShardMap::clickShards).orElse(List.of())) {
-            OptionalInt node = leader(shard);
-            if (node.isEmpty()) {
-                return List.of();
-            }
-            leads.add(new LeadWatch.Lead(node.getAsInt(), leaderTerm(shard)));
-        }
-        return leads;
     }
 
     private void beat(List<Integer> nodes, Heartbeat own) {
@@ -384,7 +347,7 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         ReplicaHost own = host;
         List<ReplicaReport> reports = own == null ? List.of() : own.reports();
-        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports, wish, clicksFail());
+        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports, wish, false);
     }
 
     private void note(int node, Heartbeat heartbeat) {

@@ -1,7 +1,6 @@
 package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
@@ -84,12 +83,7 @@ public final class Router implements Shards {
         long id = callIds.incrementAndGet();
         unanswered.put(id, call);
         call.attempt(0);
-        return call.answer.whenComplete((_, failure) -> {
-            unanswered.remove(id);
-            if (failure != null && request instanceof StoreAttempts) {
-                peers.clicksFailed();
-            }
-        });
+        return call.answer.whenComplete((_, _) -> unanswered.remove(id));
     }
 
     @Override

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +48,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                 config,
                 machine,
                 roster,
-                nodes -> roster.current().isQuorum(nodes, Objects.requireNonNull(voters.get())));
+                shard -> Objects.requireNonNull(voters.get()).apply(shard));
         restoredThroughMs(config)
                 .ifPresent(throughMs -> clock.awaitGap(
                         throughMs,
@@ -113,15 +112,13 @@ public record Replication(Peers peers, Router router, RaftHost host) {
     }
 
     private static NodeClock openClock(
-            NodeConfig config, Machine machine, RosterCopy roster, Predicate<List<Integer>> isQuorum)
+            NodeConfig config, Machine machine, RosterCopy roster, Function<ShardId, List<Integer>> voters)
             throws IOException {
         ClockFile file = new ClockFile(machine, machine.config());
         ClockFile spare = new ClockFile(machine, machine.data());
-        NodeClock.Saved latest = ClockFile.latestOf(file, spare);
+        NodeClock.Kept latest = ClockFile.latestOf(file, spare);
         if (latest == null) {
-            latest = restoredThroughMs(config)
-                    .map(throughMs -> new NodeClock.Saved(throughMs, 0, 0, 0))
-                    .orElse(null);
+            latest = restoredThroughMs(config).map(NodeClock.Kept::at).orElse(null);
         }
         return new NodeClock(
                 new NodeClock.Surroundings(
@@ -130,7 +127,8 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                         machine.wallClock()::millis,
                         machine.loop()::elapsedMs,
                         () -> roster.current().seats().size(),
-                        isQuorum,
+                        nodes -> roster.current().isQuorum(nodes, voters),
+                        nodes -> roster.current().carriesEveryShard(nodes, voters),
                         saved -> {
                             file.save(saved);
                             spare.save(saved);

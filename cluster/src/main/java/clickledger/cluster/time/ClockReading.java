@@ -7,7 +7,7 @@ package clickledger.cluster.time;
  * @param confirmations how often an operator has set the cluster time. A higher count overrules any time
  * @param leaptMs the sum of all forward leaps of the cluster time
  */
-public record ClockReading(long wallMs, long timeMs, State state, long confirmations, long leaptMs, PullWindow window) {
+public record ClockReading(long wallMs, long timeMs, State state, long confirmations, long leaptMs, LeapWindow window) {
     /** How much a node knows of the cluster time. */
     public enum State {
         /** It has never had it. */

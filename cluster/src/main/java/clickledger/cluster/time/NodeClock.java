@@ -3,15 +3,11 @@ package clickledger.cluster.time;
 import clickledger.cluster.time.ClockReading.State;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Refusal;
-import clickledger.core.replica.ShardId;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -25,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's copy of the cluster time. It runs on the monotonic clock, and heartbeats keep the copies together. Wall
  * clocks only slew it and bound it, because all of them may follow one bad time server, and a stamp can't be taken back.
- * It leaps only for an operator, or for traffic after a full stop. {@code docs/time.md} has the rules.
+ * It leaps only for an operator, or by up to half a day after a full stop. {@code docs/time.md} has the rules.
  *
  * <p>It has no thread of its own, and is safe for any.
  */
@@ -33,8 +29,6 @@ public final class NodeClock {
     /** Clocks this close count as the same. */
     static final long TOLERANCE_MS = 2000;
 
-    static final long SHORT_STOP_MS = 5 * 60_000;
-    static final long STEADY_MS = 15 * 60_000;
     static final long SAVE_EVERY_MS = 5000;
 
     /** A millisecond in this many is the slew of 0.1%. */
@@ -43,39 +37,47 @@ public final class NodeClock {
     private static final long DEAD_BAND_MS = 250;
     /** Three rounds of heartbeats, in which a node whose clock has kept running would be heard. */
     private static final long AWAIT_OTHERS_MS = 1500;
-    /** Half of a click's day. The other half is for clicks that were late already, and for the time that their replay takes. */
-    private static final long LEAP_PAST_GAP_MS = ClickRules.MAX_AGE_MS / 2;
+
+    /** A longer pause between two rounds may be a fault of the monotonic clock, and must not renew the allowance. */
+    private static final long LONGEST_ROUND_MS = 15_000;
+
+    /** How long senders get to follow a step. */
+    private static final long STEP_EVERY_MS = 60_000;
+    /** Leaves a backlog's clicks valid if they had come 6 h late, and are half an hour out of order. */
+    private static final long MAX_STEP_MS = ClickRules.MAX_AGE_MS - 6 * 3_600_000 - 30 * 60_000;
+    /** After a restore, senders get this long to repeat the clicks that had come so late that any leap would make them too old. */
+    private static final long REPLAY_MS = 15 * 60_000;
+    /** A local cluster that seems to have rested for longer more likely has a wrong clock. */
+    private static final long LONGEST_LOCAL_REST_MS = 365 * RecentLeaps.DAY_MS;
 
     private final Surroundings around;
     private final PeerClocks peers = new PeerClocks();
-    private final ClockCatchUp pull;
-    private final LeadWatch leads;
-    private final Map<ShardId, Long> ledTerms = new HashMap<>();
 
-    // These two are read without the lock for each write.
+    // Read without the lock for each write.
     private volatile long offsetMs;
-    private volatile PullWindow window = PullWindow.CLOSED;
 
     private State state;
     private long confirmations;
-    private long leaptMs;
+    private RecentLeaps leaps = RecentLeaps.none(0);
+    private LeapWindow window = LeapWindow.CLOSED;
     private @Nullable Saved saved;
     private @Nullable Long openGapFromMs;
     private BooleanSupplier isFounded = () -> true;
 
     private long majorityWallOffsetMs;
-    private long agreeingWalls;
+    private List<Integer> agreeingWalls = List.of();
     private boolean wallsAgree;
     private long wallsAgreeSinceMs;
-    private long steadyWallOffsetMs;
-    private long steadySinceMs;
+    private long tickedAtMs;
+    private long runningSinceMs;
     private long slewedAtMs;
 
     /**
      * What a clock is given.
      *
-     * @param local whether any click pulls it at once, as a laptop needs after its sleep
+     * @param local whether it follows the wall clock forward at any time, as a laptop needs after its sleep
      * @param isQuorum whether these nodes are as many as a shard can serve on
+     * @param carriesEveryShard whether these nodes are most of the voters of each shard
      * @param save must not block. A lost save only makes the next full stop seem longer
      */
     public record Surroundings(
@@ -85,12 +87,21 @@ public final class NodeClock {
             LongSupplier elapsedMs,
             IntSupplier members,
             Predicate<List<Integer>> isQuorum,
-            Consumer<Saved> save) {}
+            Predicate<List<Integer>> carriesEveryShard,
+            Consumer<Kept> save) {}
+
+    /** What outlasts a stop. */
+    public record Kept(Saved time, RecentLeaps leaps) {
+        /** What a restored cluster starts with. */
+        public static Kept at(long timeMs) {
+            return new Kept(new Saved(timeMs, 0, 0, 0), RecentLeaps.none(0));
+        }
+    }
 
     /**
-     * What outlasts a stop.
+     * Where the time stood.
      *
-     * @param lagMs how far the time was behind the majority's wall clock
+     * @param lagMs how far it was behind the majority's wall clock. Only 0.4.1 reads it, on a node that goes back
      */
     @Format("time.node-clock")
     public record Saved(
@@ -99,21 +110,18 @@ public final class NodeClock {
             long leaptMs,
             @Since(2) long lagMs) {}
 
-    public NodeClock(Surroundings around, @Nullable Saved saved) {
+    public NodeClock(Surroundings around, @Nullable Kept kept) {
         this.around = around;
-        this.saved = saved;
-        pull = new ClockCatchUp(around.local());
-        leads = new LeadWatch(around.self(), around.local());
         long elapsedMs = elapsedMs();
         majorityWallOffsetMs = around.wallMs().getAsLong() - elapsedMs;
-        steadyWallOffsetMs = majorityWallOffsetMs;
-        steadySinceMs = elapsedMs;
         slewedAtMs = elapsedMs;
-        state = saved == null ? State.UNSET : State.STOPPED;
-        if (saved != null) {
-            offsetMs = saved.timeMs() - elapsedMs;
-            confirmations = saved.confirmations();
-            leaptMs = saved.leaptMs();
+        tickedAtMs = elapsedMs;
+        state = kept == null ? State.UNSET : State.STOPPED;
+        if (kept != null) {
+            saved = kept.time();
+            offsetMs = kept.time().timeMs() - elapsedMs;
+            confirmations = kept.time().confirmations();
+            leaps = kept.leaps().raisedTo(kept.time().leaptMs(), false);
         }
     }
 
@@ -142,39 +150,32 @@ public final class NodeClock {
     /** Notes the answer, just received, to a call that was sent at {@code sentElapsedMs}. */
     public synchronized void heard(int node, ClockReading reading, long sentElapsedMs) {
         long elapsedMs = elapsedMs();
+        ClockReading before = peers.lastOf(node, elapsedMs);
+        // Only a node that has watched a confirmation knows that no leap by a full stop is hidden in it.
+        if (before != null && before.confirmations() == confirmations && reading.confirmations() > confirmations) {
+            leaps = leaps.raisedTo(before.leaptMs(), false).raisedTo(reading.leaptMs(), true);
+        }
         peers.note(node, reading, sentElapsedMs, elapsedMs);
         adjust(elapsedMs);
-    }
-
-    /** Call it before each {@link #tick}, with the lead of every click shard, or with none if any is in doubt. */
-    public synchronized void led(List<LeadWatch.Lead> clickLeads) {
-        leads.note(clickLeads, elapsedMs());
     }
 
     /** Call it with each round of heartbeats. */
     public synchronized void tick() {
         long elapsedMs = elapsedMs();
+        leaps = leaps.after(Math.clamp(elapsedMs - tickedAtMs, 0, LONGEST_ROUND_MS));
+        tickedAtMs = elapsedMs;
         adjust(elapsedMs);
         if (state != State.RUNNING) {
             return;
-        }
-        boolean isCaughtUp = majorityWallOffsetMs - offsetMs <= TOLERANCE_MS;
-        if (isCaughtUp) {
-            pull.caughtUp();
-        }
-        // A local cluster's first click after a sleep pulls at once, whoever leads.
-        pull.review(offsetMs, elapsedMs, (around.local() && isCaughtUp) || leads.coversEveryShard(elapsedMs));
-        if (around.local() || (window.isOpen() && elapsedMs - steadySinceMs >= STEADY_MS)) {
-            followPull(elapsedMs);
         }
         long timeMs = elapsedMs + offsetMs;
         if (saved == null
                 || Math.abs(timeMs - saved.timeMs()) >= SAVE_EVERY_MS
                 || confirmations != saved.confirmations()) {
             // The last node to stop has only its own wall clock.
-            long lagMs = wallsAgree || saved == null ? majorityWallOffsetMs - offsetMs : saved.lagMs();
-            saved = new Saved(timeMs, confirmations, leaptMs, Math.max(0, lagMs));
-            around.save().accept(saved);
+            long lagMs = wallsAgree || saved == null ? behindMs() : saved.lagMs();
+            saved = new Saved(timeMs, confirmations, leaps.totalMs(), Math.max(0, lagMs));
+            around.save().accept(new Kept(saved, leaps));
         }
     }
 
@@ -213,112 +214,129 @@ public final class NodeClock {
         return lagMs > TOLERANCE_MS ? lagMs : 0;
     }
 
-    /** Notes attempts that a shard's leader was offered in that term. It reads them only while they could pull. */
-    public void offered(ShardId shard, long term, AttemptRows attempts) {
-        PullWindow seen = window;
-        if (seen.awaitsFirstAttempt() || ((seen.isOpen() || around.local()) && lagMs() > 0)) {
-            note(shard, term, attempts);
-        }
-    }
-
     public synchronized ClockStatus status() {
         long elapsedMs = elapsedMs();
         return new ClockStatus(
                 state == State.RUNNING ? Long.valueOf(elapsedMs + offsetMs) : null,
                 elapsedMs + majorityWallOffsetMs,
-                (around.local() || window.isOpen()) && !isHeldByGap(elapsedMs),
-                leaptMs);
+                leaps.totalMs());
     }
 
     /**
-     * Moves the cluster time to the majority's wall clock, forward or back, if that shows about the given time. While a gap
-     * holds it, it also goes to a given time on the way there.
+     * Moves the cluster time to the majority's wall clock, forward or back, if that shows about the given time. A time on the way
+     * there is a step, which gives senders the chance to work off their backlogs.
      */
     public synchronized ClockStatus confirm(long statedMs) {
         long elapsedMs = elapsedMs();
         adjust(elapsedMs);
         // It overrules all nodes, and a shard's quorum may be a minority of them.
-        if (state != State.RUNNING
-                || !wallsAgree
-                || agreeingWalls <= around.members().getAsInt() / 2) {
+        if (state != State.RUNNING || !wallsAgree || !isMostNodes(agreeingWalls)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this node hears no majority whose clocks agree");
         }
         long wallMs = elapsedMs + majorityWallOffsetMs;
-        if (isHeldByGap(elapsedMs)
-                && statedMs >= elapsedMs + offsetMs - ClickRules.MAX_AHEAD_MS
-                && statedMs < wallMs - ClickRules.MAX_AHEAD_MS) {
-            requireGapSurvives(statedMs, elapsedMs);
-            leapTo(Math.max(offsetMs, statedMs - elapsedMs));
-            tick();
-            return status();
-        }
-        if (Math.abs(statedMs - wallMs) > ClickRules.MAX_AHEAD_MS) {
+        if (Math.abs(statedMs - wallMs) <= ClickRules.MAX_AHEAD_MS) {
+            if (isHeldByGap(elapsedMs)) {
+                requireSendersCanFollow(wallMs, elapsedMs);
+            }
+            leapTo(majorityWallOffsetMs, true);
+            noteConfirmations(confirmations + 1);
+            window = LeapWindow.CLOSED;
+        } else if (statedMs < wallMs && isStep(statedMs - elapsedMs - offsetMs, elapsedMs)) {
+            requireSendersCanFollow(statedMs, elapsedMs);
+            leapTo(Math.max(offsetMs, statedMs - elapsedMs), true);
+        } else {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "the machines' clocks say " + Instant.ofEpochMilli(wallMs) + ", which is over 5 min from "
                             + Instant.ofEpochMilli(statedMs) + "; if they are wrong, set them right instead");
         }
-        requireGapSurvives(wallMs, elapsedMs);
-        leapTo(majorityWallOffsetMs);
-        confirmations++;
-        window = PullWindow.CLOSED;
-        pull.clear();
         tick();
         return status();
     }
 
+    /** To name the cluster time itself is the repeat of a step, if there was one. Otherwise it says that the machines are wrong. */
+    private boolean isStep(long byMs, long elapsedMs) {
+        boolean mayRepeat = isHeldByGap(elapsedMs) || leaps.sumOfLastMs(ClickRules.MAX_AHEAD_MS) > 0;
+        return byMs > (mayRepeat ? -ClickRules.MAX_AHEAD_MS : ClickRules.MAX_AHEAD_MS);
+    }
+
     /** Only the operator knows that all senders have got as far as the cluster time, so each of its words allows one step. */
-    private void requireGapSurvives(long toMs, long elapsedMs) {
-        if (!isHeldByGap(elapsedMs) || toMs - elapsedMs - offsetMs <= ClickRules.MAX_AHEAD_MS) {
+    private void requireSendersCanFollow(long toMs, long elapsedMs) {
+        if (toMs - elapsedMs - offsetMs <= ClickRules.MAX_AHEAD_MS) {
             return;
         }
-        long farthestMs = pull.farthestMs(offsetMs, elapsedMs);
+        long farthestMs = elapsedMs + farthestOffsetMs();
         long wallMs = elapsedMs + majorityWallOffsetMs;
         // To confirm the machines' time says nothing of the senders, so before any step they may not have begun.
-        boolean skipsReplay = toMs == wallMs
-                && leaptMs == 0
-                && toMs > Objects.requireNonNull(openGapFromMs) + ClockCatchUp.MAX_STEP_MS;
-        // This is worth a retry, since a node hears of the acceptance a moment later.
+        boolean skipsReplay =
+                toMs == wallMs && leaps.totalMs() == 0 && toMs > Objects.requireNonNull(openGapFromMs) + MAX_STEP_MS;
+        // This is worth a retry, since the next step is soon due, and a node hears of a gap's acceptance a moment
+        // later.
         if (toMs > farthestMs || skipsReplay) {
+            String why = isHeldByGap(elapsedMs)
+                    ? "this cluster was restored, and that leap could make the clicks that it lacks too old;"
+                            + " first have them sent again, and accept the gap with clickledger gap."
+                    : "that step could make the clicks that senders still hold too old; first have them sent.";
+            Instant latest = Instant.ofEpochMilli(Math.min(farthestMs, wallMs - 2 * ClickRules.MAX_AHEAD_MS));
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,
-                    "this cluster was restored, and that leap could make the clicks that it lacks too old;"
-                            + " first have them sent again, and accept the gap with clickledger gap. If they get retry,"
-                            + " confirm a time on the way, for now at most "
-                            + Instant.ofEpochMilli(Math.min(farthestMs, wallMs - 2 * ClickRules.MAX_AHEAD_MS))
-                                    .truncatedTo(ChronoUnit.MINUTES));
+                    why + " If they get retry, confirm a time on the way, for now at most "
+                            + latest.truncatedTo(ChronoUnit.MINUTES));
         }
     }
 
-    private void leapTo(long toOffsetMs) {
-        leaptMs += Math.max(0, toOffsetMs - offsetMs);
+    private long farthestOffsetMs() {
+        return offsetMs + Math.max(0, MAX_STEP_MS - leaps.sumOfLastMs(STEP_EVERY_MS));
+    }
+
+    private void leapTo(long toOffsetMs, boolean isOperators) {
+        leaps = leaps.raisedTo(leaps.totalMs() + toOffsetMs - offsetMs, isOperators);
         offsetMs = toOffsetMs;
     }
 
-    private synchronized void note(ShardId shard, long term, AttemptRows attempts) {
-        long elapsedMs = elapsedMs();
-        window = window.afterAttempt();
-        if (state != State.RUNNING) {
-            return;
+    private void noteConfirmations(long count) {
+        if (count > confirmations) {
+            leaps = leaps.confirmed();
         }
-        // A new leader takes the retries that have piled up for new clicks, so it must watch them for a while.
-        if (!Objects.equals(ledTerms.put(shard, term), term)) {
-            pull.clear();
-        }
-        pull.note(attempts, elapsedMs + majorityWallOffsetMs + ClickRules.MAX_AHEAD_MS, offsetMs, elapsedMs);
-        if (around.local()) {
-            followPull(elapsedMs);
-        }
+        confirmations = count;
     }
 
     private boolean isHeldByGap(long elapsedMs) {
-        return openGapFromMs != null && elapsedMs + majorityWallOffsetMs - openGapFromMs > LEAP_PAST_GAP_MS;
+        return openGapFromMs != null && elapsedMs + majorityWallOffsetMs - openGapFromMs > ClockStatus.STEP_MS;
     }
 
-    private void followPull(long elapsedMs) {
-        if (wallsAgree && !isHeldByGap(elapsedMs)) {
-            leapTo(pull.step(offsetMs, majorityWallOffsetMs, elapsedMs));
+    private boolean awaitsReplay(long elapsedMs) {
+        return openGapFromMs != null && elapsedMs - runningSinceMs < REPLAY_MS;
+    }
+
+    /** Leaps with no operator, if the lag is over {@code leastMs}. A lag beyond the allowance stays whole, as a wrong clock's must. */
+    private void catchUp(long leastMs, long elapsedMs) {
+        long behindMs = behindMs();
+        if (behindMs <= leastMs
+                || !(around.local() || window.isOpen())
+                || ((isHeldByGap(elapsedMs) || awaitsReplay(elapsedMs)) && behindMs > ClickRules.MAX_AHEAD_MS)
+                || !wallsSpeakForAll()) {
+            return;
         }
+        if (around.local() && behindMs <= LONGEST_LOCAL_REST_MS) {
+            leapTo(Math.min(majorityWallOffsetMs, farthestOffsetMs()), false);
+        } else if (behindMs + leaps.sumOfLastMs(RecentLeaps.DAY_MS) <= ClockStatus.STEP_MS) {
+            leapTo(majorityWallOffsetMs, false);
+        }
+    }
+
+    /** Nodes that were added and have yet to start must not hold up those that serve. */
+    private boolean wallsSpeakForAll() {
+        return wallsAgree
+                && (isMostNodes(agreeingWalls) || around.carriesEveryShard().test(agreeingWalls));
+    }
+
+    private boolean isMostNodes(List<Integer> nodes) {
+        return nodes.size() > around.members().getAsInt() / 2;
+    }
+
+    private long behindMs() {
+        return majorityWallOffsetMs - offsetMs;
     }
 
     private void adjust(long elapsedMs) {
@@ -329,6 +347,7 @@ public final class NodeClock {
         watchWallClocks(heard, elapsedMs);
         slew(elapsedMs);
         if (state != State.RUNNING) {
+            runningSinceMs = elapsedMs;
             start(heard, elapsedMs);
         }
         if (state == State.RUNNING) {
@@ -337,6 +356,7 @@ public final class NodeClock {
                     .findFirst()
                     .ifPresent(peer -> adopt(peer, elapsedMs));
             follow(elapsedMs);
+            catchUp(TOLERANCE_MS, elapsedMs);
         }
     }
 
@@ -347,24 +367,17 @@ public final class NodeClock {
         if (Math.abs(heard.getLast().wallMs() - wallMs) <= TOLERANCE_MS) {
             agreeing.add(around.self());
         }
-        agreeingWalls = agreeing.size();
+        agreeingWalls = agreeing;
         wallsAgreeSinceMs = wallsAgree ? wallsAgreeSinceMs : elapsedMs;
-        wallsAgree = agreeingWalls > heard.size() / 2 && around.isQuorum().test(agreeing);
-        if (Math.abs(majorityWallOffsetMs - steadyWallOffsetMs) > TOLERANCE_MS) {
-            steadyWallOffsetMs = majorityWallOffsetMs;
-            steadySinceMs = elapsedMs;
-            pull.clear();
-        }
+        wallsAgree = agreeing.size() > heard.size() / 2 && around.isQuorum().test(agreeing);
     }
 
     private void slew(long elapsedMs) {
         long mostMs = (elapsedMs - slewedAtMs) / SLEW_EVERY_MS;
         slewedAtMs += mostMs * SLEW_EVERY_MS;
-        // While clicks at the machines' time get retry, the outage is not over.
-        if (majorityWallOffsetMs - offsetMs <= ClickRules.MAX_AHEAD_MS) {
+        if (window.isOpen() && !awaitsReplay(elapsedMs) && wallsSpeakForAll()) {
             window = window.after(mostMs * SLEW_EVERY_MS);
         }
-        steadyWallOffsetMs += Math.clamp(majorityWallOffsetMs - steadyWallOffsetMs, -mostMs, mostMs);
         // A node that hears no majority would follow its own wall clock, and later lead the others astray.
         if (state == State.RUNNING && wallsAgree) {
             offsetMs = Math.clamp(majorityWallOffsetMs, offsetMs - mostMs, offsetMs + mostMs);
@@ -388,8 +401,8 @@ public final class NodeClock {
                 || (heard.size() < members && elapsedMs - wallsAgreeSinceMs < AWAIT_OTHERS_MS)) {
             return;
         }
-        confirmations =
-                heard.stream().mapToLong(ClockReading::confirmations).max().orElseThrow();
+        noteConfirmations(
+                heard.stream().mapToLong(ClockReading::confirmations).max().orElseThrow());
         List<ClockReading> stopped = heard.stream()
                 .filter(node -> node.state() != State.UNSET && node.confirmations() == confirmations)
                 .toList();
@@ -408,27 +421,18 @@ public final class NodeClock {
                 .filter(node -> node.state() == State.RUNNING)
                 .mapToLong(node -> Math.min(node.timeMs(), wallMs))
                 .reduce(agreedTimeMs(stopped, elapsedMs), Math::max);
-        long timeMs = stoodMs + Math.max(0, gainAtStartMs(wallMs - stoodMs));
-        offsetMs = timeMs - elapsedMs;
-        stopped.forEach(node -> leaptMs = Math.max(leaptMs, node.leaptMs()));
-        // After a short stop too: machines may boot with the time at which they stopped, and be set right later.
-        window = PullWindow.openedAt(timeMs);
+        offsetMs = stoodMs - elapsedMs;
+        heard.stream()
+                .filter(node -> node.confirmations() == confirmations)
+                .forEach(node -> leaps = leaps.raisedTo(node.leaptMs(), false));
+        window = LeapWindow.openedAt(stoodMs);
         state = State.RUNNING;
-    }
-
-    /** The lag from before the stop is no part of its length. A small one ends with a short stop, and a large one stays. */
-    private long gainAtStartMs(long behindMs) {
-        long lagMs = saved != null && saved.confirmations() == confirmations ? saved.lagMs() : 0;
-        long stopMs = behindMs - lagMs;
-        if (stopMs > SHORT_STOP_MS + SAVE_EVERY_MS) {
-            return 0;
-        }
-        return Math.min(lagMs, behindMs) <= SHORT_STOP_MS + SAVE_EVERY_MS ? behindMs : stopMs;
+        catchUp(0, elapsedMs);
     }
 
     private void adopt(ClockReading peer, long elapsedMs) {
         offsetMs = peer.timeMs() - elapsedMs;
-        confirmations = peer.confirmations();
+        noteConfirmations(peer.confirmations());
         window = peer.window();
         state = State.RUNNING;
     }
@@ -437,18 +441,20 @@ public final class NodeClock {
         List<ClockReading> running = everyone(elapsedMs).stream()
                 .filter(node -> node.state() == State.RUNNING && node.confirmations() == confirmations)
                 .toList();
-        for (ClockReading node : running) {
-            window = window.merge(node.window());
-            leaptMs = Math.max(leaptMs, node.leaptMs());
-        }
         long agreedOffsetMs = agreedTimeMs(running, elapsedMs) - elapsedMs;
         if (Math.abs(agreedOffsetMs - offsetMs) > DEAD_BAND_MS) {
             offsetMs = agreedOffsetMs;
         }
+        // A leap after a full stop goes all the way, so one that leaves a lag is a step.
+        boolean isStep = behindMs() > ClickRules.MAX_AHEAD_MS;
+        for (ClockReading node : running) {
+            window = window.merge(node.window());
+            leaps = leaps.raisedTo(node.leaptMs(), isStep);
+        }
     }
 
     /**
-     * The latest of the nodes' times, because a suspended machine misses time, and a pull begins on one node. Past the
+     * The latest of the nodes' times, because a suspended machine misses time, and a leap begins on one node. Past the
      * majority's wall clock one node's word is not enough.
      */
     private long agreedTimeMs(List<ClockReading> nodes, long elapsedMs) {
@@ -480,7 +486,7 @@ public final class NodeClock {
 
     private ClockReading reading(long elapsedMs) {
         return new ClockReading(
-                around.wallMs().getAsLong(), elapsedMs + offsetMs, state, confirmations, leaptMs, window);
+                around.wallMs().getAsLong(), elapsedMs + offsetMs, state, confirmations, leaps.totalMs(), window);
     }
 
     private long elapsedMs() {

@@ -41,6 +41,13 @@ final class PeerClocks {
         return heard != null && heard.isFresh(elapsedMs) ? heard.wallMs(elapsedMs) : null;
     }
 
+    /** Null unless the node was heard lately. */
+    @Nullable
+    ClockReading lastOf(int node, long elapsedMs) {
+        Heard heard = latest.get(node);
+        return heard != null && heard.isFresh(elapsedMs) ? heard.reading() : null;
+    }
+
     List<Integer> withWallNear(long wallMs, long toleranceMs, long elapsedMs) {
         List<Integer> nodes = new ArrayList<>();
         latest.forEach((node, heard) -> {

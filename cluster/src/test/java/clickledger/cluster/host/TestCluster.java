@@ -298,6 +298,7 @@ final class TestCluster implements AutoCloseable {
                                         () -> directory.members().size(),
                                         agreeing -> agreeing.size()
                                                 > directory.members().size() / 2,
+                                        _ -> false,
                                         _ -> {}),
                                 null),
                         machine);

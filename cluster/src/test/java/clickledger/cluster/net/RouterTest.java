@@ -1,12 +1,10 @@
 package clickledger.cluster.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.LocalMachine;
-import clickledger.cluster.time.LeadWatch;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
@@ -15,7 +13,6 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -111,24 +108,6 @@ class RouterTest {
         assertThat(asked).succeedsWithin(Duration.ofMillis(PATIENT_MS));
         nodes.get(2).lead(2, () -> CompletableFuture.completedFuture(new Answer(3)));
         assertThat(answer.join()).isEqualTo(new Answer(3));
-    }
-
-    /** Their sender repeats only them, and so shows its backlog to no other leader. */
-    @Test
-    void clicksThatALeaderRefusesPutTheLeadsInDoubtOnEveryNode() {
-        for (TestNode node : nodes) {
-            node.peers.directory().update(ShardMap.initial(1, 1));
-        }
-        nodes.get(1).lead(1, () -> CompletableFuture.failedFuture(new Refusal(Refusal.Code.OVERLOADED, "no room")));
-        Peers third = nodes.get(2).peers;
-        await().atMost(Duration.ofMillis(PATIENT_MS))
-                .until(() -> third.clickLeads().equals(List.of(new LeadWatch.Lead(2, 1))));
-
-        var clicks = new StoreAttempts(AttemptRows.pack(List.of(new Attempt("c", 1, 1, 1, 1, null))), 1);
-        await().atMost(Duration.ofMillis(PATIENT_MS)).until(() -> {
-            refusal(nodes.getFirst().router.callLeader(SHARD, clicks, PATIENT_MS));
-            return third.clickLeads().isEmpty() && third.leader(SHARD).isPresent();
-        });
     }
 
     @Test
@@ -273,6 +252,7 @@ class RouterTest {
                                     () -> directory.members().size(),
                                     agreeing -> agreeing.size()
                                             > directory.members().size() / 2,
+                                    _ -> false,
                                     _ -> {}),
                             null),
                     machine);

@@ -1,13 +1,8 @@
 package clickledger.cluster.time;
 
-import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
-import clickledger.core.replica.ShardId;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
@@ -24,8 +19,8 @@ final class Clocks {
     int replicas = 5;
     /** How long a heartbeat takes to its peer. The answer takes no time. */
     long delayMs;
-    /** Whether some click shard has no leader. */
-    boolean lacksALeader;
+    /** Null if the shards are spread over all nodes. */
+    List<Integer> votersOfEveryShard;
 
     private final boolean local;
     private final List<Integer> ids;
@@ -40,11 +35,9 @@ final class Clocks {
         final int id;
         long wallErrorMs;
         long monotonicErrorMs;
-        long term;
-        boolean leads = true;
         boolean cutOff;
         NodeClock clock;
-        NodeClock.Saved saved;
+        NodeClock.Kept saved;
 
         Box(int id) {
             this.id = id;
@@ -60,6 +53,7 @@ final class Clocks {
                             this::elapsedMs,
                             ids::size,
                             agreeing -> agreeing.size() > Math.min(replicas, ids.size()) / 2,
+                            agreeing -> votersOfEveryShard != null && agreeing.containsAll(votersOfEveryShard),
                             next -> saved = next),
                     saved);
         }
@@ -79,13 +73,6 @@ final class Clocks {
 
         /** Answers as a click shard's leader would. */
         List<Answer> offer(long... eventTimesMs) {
-            // Equal times are different clicks within a request, and the same click in the next.
-            Map<Long, Integer> seen = new HashMap<>();
-            List<Attempt> attempts = Arrays.stream(eventTimesMs)
-                    .mapToObj(timeMs ->
-                            new Attempt("click-" + seen.merge(timeMs, 1, Integer::sum), 1, 1, timeMs, 1, null))
-                    .toList();
-            clock.offered(ShardId.click(id), term, new AttemptRows(AttemptRows.pack(attempts)));
             OptionalLong nowMs = nowMs();
             return Arrays.stream(eventTimesMs)
                     .mapToObj(timeMs -> nowMs.isEmpty() ? Answer.RETRY : answer(timeMs - nowMs.getAsLong()))
@@ -150,10 +137,6 @@ final class Clocks {
     }
 
     private void beat(Box box) {
-        box.clock.led(boxes.stream()
-                .filter(each -> each.leads && !lacksALeader)
-                .map(each -> new LeadWatch.Lead(each.id, each.term))
-                .toList());
         box.clock.tick();
         for (Box peer : boxes) {
             if (peer != box && peer.clock != null && !peer.cutOff && !box.cutOff) {

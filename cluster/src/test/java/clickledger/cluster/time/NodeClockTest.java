@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scripts of what may happen to the machines' clocks. {@link ClockCatchUpTest} has those in which senders matter. */
+/** Scripts of what may happen to the machines' clocks. {@link FullStopTest} has the leaps after a full stop. */
 class NodeClockTest {
     private Clocks clocks = Clocks.running(3, false);
 
@@ -55,22 +55,21 @@ class NodeClockTest {
 
     @ParameterizedTest
     @CsvSource({"false, 11", "false, 40", "true, 11", "true, 40"})
-    void liveClicksDoNotMakeARestoredClustersGapTooOld(boolean local, long outageHours) {
+    void aRestoredClusterLeapsOnlyIfItsGapStaysValid(boolean local, long outageHours) {
         clocks = Clocks.running(3, local);
         long snapshotMs = clocks.trueMs;
         clocks.outage(outageHours * HOUR);
         clocks.boxes.forEach(box -> box.clock.awaitGap(snapshotMs, () -> true));
-        Runnable liveClicks = () -> clocks.box(1)
-                .offer(LongStream.generate(() -> clocks.trueMs).limit(10).toArray());
 
-        clocks.run(30 * MINUTE, liveClicks);
+        clocks.run(30 * MINUTE);
 
         assertThat(clocks.box(1).offer(snapshotMs - 6 * HOUR, clocks.trueMs))
                 .containsExactly(
                         Clocks.Answer.ACCEPTED, outageHours < 12 ? Clocks.Answer.ACCEPTED : Clocks.Answer.RETRY);
         clocks.boxes.forEach(box -> box.clock.gapAccepted());
-        clocks.run(30 * MINUTE, liveClicks);
-        assertOffBy(0);
+        clocks.run(30 * MINUTE);
+        assertThat(clocks.box(1).offer(clocks.trueMs))
+                .containsExactly(local || outageHours < 12 ? Answer.ACCEPTED : Answer.RETRY);
     }
 
     @Test
@@ -79,7 +78,7 @@ class NodeClockTest {
         long snapshotMs = clocks.trueMs - 3 * HOUR;
         long foundedMs = clocks.trueMs + 10 * MINUTE;
         for (Box box : clocks.boxes) {
-            box.saved = new NodeClock.Saved(snapshotMs, 0, 0, 0);
+            box.saved = NodeClock.Kept.at(snapshotMs);
             box.start();
             box.clock.awaitGap(snapshotMs, () -> clocks.trueMs >= foundedMs);
         }
@@ -87,6 +86,22 @@ class NodeClockTest {
         clocks.run(10 * MINUTE + SECOND);
 
         assertOffBy(snapshotMs - foundedMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecentSnapshotsTimeLeapsOnceTheGapIsAcceptedOrAfterFifteenMinutes(boolean accepts) {
+        long snapshotMs = restoreAfter(3 * HOUR);
+        clocks.run(14 * MINUTE);
+        assertThat(clocks.box(1).offer(snapshotMs - 23 * HOUR, clocks.trueMs))
+                .containsExactly(Answer.ACCEPTED, Answer.RETRY);
+
+        if (accepts) {
+            clocks.boxes.forEach(box -> box.clock.gapAccepted());
+        }
+        clocks.run(accepts ? SECOND : MINUTE + SECOND);
+
+        assertOffBy(0);
     }
 
     @Test
@@ -150,7 +165,7 @@ class NodeClockTest {
     @ValueSource(longs = {3 * DAY, -3 * DAY, 4 * MINUTE})
     void aLeapOfAllWallClocksOnlySlewsIt(long leapMs) {
         clocks.setAllWallErrors(leapMs);
-        clocks.run(1000 * SECOND, () -> clocks.box(1).offer(clocks.trueMs + leapMs));
+        clocks.run(1000 * SECOND);
         assertThat(clocks.errorsMs()).containsOnly(Long.signum(leapMs) * SECOND);
         assertThat(clocks.box(2).clock.status().lagMs()).isEqualTo(leapMs - Long.signum(leapMs) * SECOND);
 
@@ -170,18 +185,7 @@ class NodeClockTest {
             clocks.run(40 * SECOND);
         }
         assertOffBy(0);
-        assertThat(clocks.box(1).clock.status().pulls()).isFalse();
-    }
-
-    @Test
-    void aShortFullStopEndsAtTheWallClockAndALongOneWhereItBegan() {
-        clocks.outage(5 * MINUTE - SECOND);
-        clocks.run(SECOND);
-        assertOffBy(0);
-
-        clocks.outage(6 * MINUTE);
-        clocks.run(SECOND);
-        assertThat(clocks.errorsMs()).allMatch(ms -> Math.abs(ms + 6 * MINUTE) <= NodeClock.SAVE_EVERY_MS);
+        assertThat(clocks.box(1).clock.status().leaptMs()).isZero();
     }
 
     @Test
@@ -331,8 +335,8 @@ class NodeClockTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 2, 6", "4, 6, 0", "4320, 2, 2", "4320, 6, 0"})
-    void aLagFromBeforeAStopDoesNotMakeItLonger(long lagMinutes, long stopMinutes, long gainedMinutes) {
+    @CsvSource({"4, 2, 6", "4, 6, 10", "4320, 2, 0", "4320, 6, 0"})
+    void aLagFromBeforeAStopEndsWithItUnlessItIsTooLong(long lagMinutes, long stopMinutes, long gainedMinutes) {
         clocks.setAllWallErrors(lagMinutes * MINUTE);
         clocks.run(2 * NodeClock.SAVE_EVERY_MS);
         clocks.outage(stopMinutes * MINUTE);

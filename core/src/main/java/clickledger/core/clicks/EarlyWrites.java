@@ -21,11 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record EarlyWrites(ReplicaContext context, ClickMachine machine, Leader leader) {
     CompletableFuture<Stored> store(StoreAttempts request) {
-        if (!followsWallClock()) {
-            return leader.store(request);
-        }
-        context.offered(new AttemptRows(request.rows()));
-        long lagMs = context.clockLagMs();
+        long lagMs = followsWallClock() ? context.clockLagMs() : 0;
         if (lagMs == 0) {
             return leader.store(request);
         }

@@ -5,7 +5,6 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatGate;
 import clickledger.core.io.Header;
 import clickledger.core.io.Wire;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.ShardMap;
@@ -142,9 +141,6 @@ public interface ReplicaContext extends Mends {
     default OptionalLong openGapFromMs() {
         return OptionalLong.empty();
     }
-
-    /** Shows the clock the attempts that this leader was offered, which may pull a lagging cluster time forward. */
-    void offered(AttemptRows attempts);
 
     /** Whether this replica has started without a sound copy of the file, so that stopping for it again would not help. */
     default boolean hasGivenUpOn(String file) {

@@ -18,16 +18,21 @@ public record ClockRoutes(NodeServices node) {
     /**
      * @param now null until the node has the cluster time
      * @param lagMs how far the cluster time is behind the wall clock; negative if it is ahead
-     * @param trafficPulls whether clicks may end a lag without an operator
+     * @param nextStep the time to confirm next, or null unless the lag is over 12 h
      * @param leaptMs the sum of all forward leaps of the cluster time
      */
-    record ClockView(@Nullable Instant now, Instant wallClock, long lagMs, boolean trafficPulls, long leaptMs) {
+    record ClockView(
+            @Nullable Instant now,
+            Instant wallClock,
+            long lagMs,
+            @Nullable Instant nextStep,
+            long leaptMs) {
         static ClockView of(ClockStatus status) {
             return new ClockView(
                     status.nowMs() == null ? null : Instant.ofEpochMilli(status.nowMs()),
                     Instant.ofEpochMilli(status.wallMs()),
                     status.lagMs(),
-                    status.pulls(),
+                    status.nextStep().orElse(null),
                     status.leaptMs());
         }
     }
@@ -40,7 +45,7 @@ public record ClockRoutes(NodeServices node) {
                         .keepsClicksComing()
                         .allow(Role.BACKUP)
                         .json(ClockView.class, _ -> ask(new ClockStatus.Read())),
-                Route.post("/v1/clock/confirm", "Move the cluster time to the machines' clocks, which show this time")
+                Route.post("/v1/clock/confirm", "Move the cluster time to the machines' clocks, or a step toward them")
                         .keepsClicksComing()
                         .audited()
                         .takes(Confirmation.class)

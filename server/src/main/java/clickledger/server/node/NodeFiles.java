@@ -33,6 +33,7 @@ public final class NodeFiles {
     private static final int FORMAT = 1;
     private static final List<String> OF_ANY_NODE = List.of(
             "clock",
+            "clock.leaps",
             "first.disks",
             "progress.marks",
             "progress.marks.0.2.0",

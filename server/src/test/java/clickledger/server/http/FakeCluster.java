@@ -69,7 +69,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     public final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
     public final List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
-    public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, false, 0);
+    public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, 0);
     public final Map<Class<?>, Long> lastTimeoutsMs = new ConcurrentHashMap<>();
     public volatile boolean hasKnownLeaders = true;
     public volatile int formatVersion = Integer.MAX_VALUE;

@@ -3,7 +3,6 @@ package clickledger.bench.rig.past;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
-import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
@@ -173,9 +172,6 @@ final class OfflineReplica implements ReplicaContext, Loop, Shards {
     public long clockLagMs() {
         return 0;
     }
-
-    @Override
-    public void offered(AttemptRows attempts) {}
 
     @Override
     public void mended(Derived state, String what) {

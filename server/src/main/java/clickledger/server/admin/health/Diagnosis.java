@@ -248,10 +248,10 @@ final class Diagnosis {
         boolean behind = clock.lagMs() > 0;
         return "the cluster time is " + inWords(Math.abs(clock.lagMs())) + (behind ? " behind" : " ahead of")
                 + " the machines' clocks; if they are right, "
-                + (behind && clock.pulls()
-                        ? "wait for clicks to pull it forward (failed writes or changes of leader can delay that by a day), or "
-                        : "")
-                + "run: clickledger clock --confirm TIME";
+                + clock.nextStep()
+                        .map(step -> "move it in steps, each once the senders' backlogs are through or get retry."
+                                + " For the next, run: clickledger clock --confirm " + step)
+                        .orElse("run: clickledger clock --confirm TIME");
     }
 
     private String heldBackBy(CountReads.Status ledger) {

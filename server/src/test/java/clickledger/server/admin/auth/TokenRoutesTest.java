@@ -116,7 +116,7 @@ class TokenRoutesTest {
     }
 
     private String metricsAt(long wallMs) {
-        cluster.clock = new ClockStatus(wallMs, wallMs, false, 0);
+        cluster.clock = new ClockStatus(wallMs, wallMs, 0);
         return admin.get("/metrics").text();
     }
 
@@ -143,7 +143,7 @@ class TokenRoutesTest {
     }
 
     private int statusAt(Long clusterMs, long wallMs, TestClient client) {
-        cluster.clock = new ClockStatus(clusterMs, wallMs, false, 0);
+        cluster.clock = new ClockStatus(clusterMs, wallMs, 0);
         return client.get("/v1/whoami").status();
     }
 
