@@ -6,6 +6,7 @@ import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CreditModel;
@@ -15,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,17 +32,17 @@ final class CreditSenders {
 
     private final World world;
     private final Scheduler scheduler;
-    private final SplittableRandom random;
+    private final Dice random;
     private final boolean fillsVolumes;
     private final List<Credit> sent = new ArrayList<>();
     private final List<Told> told = new ArrayList<>();
     private final List<CreditEntry> seen = new ArrayList<>();
     private int unanswered;
 
-    CreditSenders(World world, long seed) {
+    CreditSenders(World world) {
         this.world = world;
         scheduler = world.scheduler();
-        random = new SplittableRandom(~seed);
+        random = scheduler.dice("credits");
         fillsVolumes = random.nextInt(12) == 0;
     }
 

@@ -7,6 +7,7 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Member;
@@ -39,6 +40,7 @@ final class DiskFaults {
 
     private final World world;
     private final Scheduler scheduler;
+    private final Dice dice;
     private final boolean moving;
     private final int maxUnsound;
     private final Consumer<Runnable> soon;
@@ -68,6 +70,7 @@ final class DiskFaults {
         maxUnsound = moving ? 1 : (world.nodes().size() - 1) / 2;
         this.soon = soon;
         scheduler = world.scheduler();
+        dice = scheduler.dice("disk faults");
         operator = new TrustingOperator(world, unsound::containsKey, node -> !marked.contains(node));
     }
 
@@ -185,7 +188,7 @@ final class DiskFaults {
         soon.accept(() -> {
             List<SimulatedDisk> own = copies.getOrDefault(node, List.of());
             if (node.ready() && !own.isEmpty()) {
-                SimulatedDisk old = scheduler.chance(0.5) ? own.getLast() : own.getFirst();
+                SimulatedDisk old = dice.chance(0.5) ? own.getLast() : own.getFirst();
                 harm(node, () -> node.promises().putBackDisk(old.copy()));
             }
         });
@@ -224,7 +227,7 @@ final class DiskFaults {
         SimulatedDisk oldConfig = config.copy();
         List<Node> others = new ArrayList<>(world.nodes());
         others.remove(node);
-        Collections.shuffle(others, scheduler.random());
+        Collections.shuffle(others, dice);
         int behind = others.size() / 2;
         others.subList(0, behind).forEach(world.network()::isolate);
         soon.accept(() -> {
@@ -235,7 +238,7 @@ final class DiskFaults {
                     && config.equals(node.configDisk())
                     && node.promises().putBackMachine(oldData, oldConfig, false)) {
                 others.subList(behind, others.size()).stream()
-                        .filter(_ -> scheduler.chance(0.8))
+                        .filter(_ -> dice.chance(0.8))
                         .forEach(world.network()::isolate);
                 copies.remove(node);
                 needsWitnesses = true;
@@ -298,10 +301,10 @@ final class DiskFaults {
         }
         node.trace("gets another cold disk");
         node.crash();
-        double share = scheduler.chance(0.5) ? 1 : 0.2;
+        double share = dice.chance(0.5) ? 1 : 0.2;
         List<String> lost = replicas.stream()
                 .flatMap(DiskFaults::coldFiles)
-                .filter(_ -> scheduler.chance(share))
+                .filter(_ -> dice.chance(share))
                 .toList();
         node.expectDamagedFilesAt(lost);
         lost.forEach(node.dataDisk()::takeTargetAway);
@@ -363,7 +366,7 @@ final class DiskFaults {
     /** As when a storage network fails. All that was stored comes back, so it may hit every node. */
     private void failAllReadsForAWhile(Node any) {
         if (!healed && !moving && isOver() && world.nodes().stream().allMatch(Node::ready)) {
-            String pattern = scheduler.chance(0.5) ? LOG_FILES : ".*";
+            String pattern = dice.chance(0.5) ? LOG_FILES : ".*";
             for (Node node : world.nodes()) {
                 node.trace("cannot read " + pattern);
                 node.crash();
@@ -383,7 +386,7 @@ final class DiskFaults {
     /** Any file, the newest of a log, or all in a folder. */
     private List<String> victims(Node node) {
         SimulatedDisk disk = node.dataDisk();
-        int kind = scheduler.random().nextInt(4);
+        int kind = dice.nextInt(4);
         return disk.randomFile(kind == 0 ? LOG_FILES : ".*")
                 .map(path -> {
                     String folder = path.substring(0, path.lastIndexOf('/') + 1);
@@ -418,7 +421,7 @@ final class DiskFaults {
                 .collect(Collectors.toMap(path -> path, node.dataDisk()::peek));
         paths.forEach(harm);
         unsound.put(node, () -> false);
-        if (scheduler.chance(0.3)) {
+        if (dice.chance(0.3)) {
             node.crash();
         }
         // A start reads the logs through, and the scrubber the rest.
@@ -456,7 +459,7 @@ final class DiskFaults {
 
     /** A full disk loses nothing, so it may hit any number of nodes. */
     private void fill(Node node) {
-        SimulatedDisk disk = scheduler.chance(0.8) ? node.dataDisk() : node.configDisk();
+        SimulatedDisk disk = dice.chance(0.8) ? node.dataDisk() : node.configDisk();
         node.trace("has a full disk");
         node.expectDiskErrors();
         disk.setFull(true);

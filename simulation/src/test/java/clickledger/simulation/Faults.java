@@ -5,6 +5,7 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
@@ -12,7 +13,6 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -40,7 +40,10 @@ final class Faults {
 
     private final World world;
     private final Scheduler scheduler;
-    private final SplittableRandom random;
+
+    /** For where a fault strikes and how long it lasts. Which kinds a seed has, and when they strike, have dice of their own. */
+    private final Dice random;
+
     private final List<Runnable> mix = new ArrayList<>();
 
     /** Those of a node that answers and is of no use. They strike beside the others, and so take none of their turns. */
@@ -62,7 +65,7 @@ final class Faults {
     Faults(World world) {
         this.world = world;
         scheduler = world.scheduler();
-        random = scheduler.random();
+        random = dice("strikes");
         disks = new DiskFaults(world, false, this::soon);
     }
 
@@ -84,38 +87,40 @@ final class Faults {
                 this::applyLate,
                 this::stepOfABackup);
         // With few kinds, each strikes often, and most of the cluster stays sound enough for the time bounds.
-        boolean few = scheduler.chance(0.3);
-        all.stream().filter(_ -> scheduler.chance(few ? 0.12 : 0.6)).forEach(mix::add);
-        moving = world.nodes().size() > 3 && scheduler.chance(0.6);
+        boolean few = dice("few kinds").chance(0.3);
+        all.stream().filter(_ -> dice("kinds").chance(few ? 0.12 : 0.6)).forEach(mix::add);
+        moving = world.nodes().size() > 3 && dice("moves").chance(0.6);
         if (moving) {
             mix.add(this::moveReplicas);
         }
         disks = new DiskFaults(world, moving, this::soon);
         disks.all().stream()
-                .filter(_ -> scheduler.chance(few ? 0.12 : 0.25))
+                .filter(_ -> dice("kinds of disks").chance(few ? 0.12 : 0.25))
                 .forEach(fault -> mix.add(() -> fault.accept(anyNode())));
-        world.network().setTrouble(few && scheduler.chance(0.5) ? 0 : pick(List.of(0.0, 0.002, 0.02, 0.1)));
-        usualLengthMs = pick(List.of(2500, 2500, 500));
-        int longestGapMs = pick(List.of(600, 2000, 5000));
+        Dice trouble = dice("trouble");
+        world.network().setTrouble(few && trouble.chance(0.5) ? 0 : trouble.pick(List.of(0.0, 0.002, 0.02, 0.1)));
+        usualLengthMs = dice("lengths").pick(List.of(2500, 2500, 500));
+        int longestGapMs = dice("gaps").pick(List.of(600, 2000, 5000));
         Stream.<Runnable>of(this::silenceDataLanes, this::stickLoop)
-                .filter(_ -> scheduler.chance(few ? 0.12 : 0.6))
+                .filter(_ -> dice("kinds of sickness").chance(few ? 0.12 : 0.6))
                 .forEach(sicknesses::add);
-        if (scheduler.chance(few ? 0.12 : 0.35)) {
+        if (dice("cold disks").chance(few ? 0.12 : 0.35)) {
             sicknesses.add(() -> disks.changeColdDisk(anyNode()));
         }
-        strike(mix, longestGapMs);
-        if (scheduler.chance(0.3)) {
-            strike(List.of(this::impairNetwork), IMPAIRMENT_GAP_MS);
+        strike(dice("mix"), mix, longestGapMs);
+        if (dice("impairments").chance(0.3)) {
+            strike(dice("impairments"), List.of(this::impairNetwork), IMPAIRMENT_GAP_MS);
         }
-        strike(sicknesses, SICKNESS_RARITY * longestGapMs);
-        if (scheduler.chance(0.5)) {
-            strike(List.of(() -> disks.putBackUnwitnessed(anyNode())), PUT_BACK_GAP_MS);
+        strike(dice("sicknesses"), sicknesses, SICKNESS_RARITY * longestGapMs);
+        if (dice("put-backs").chance(0.5)) {
+            strike(dice("put-backs"), List.of(() -> disks.putBackUnwitnessed(anyNode())), PUT_BACK_GAP_MS);
         }
         disks.watch();
-        double afterEvents = pick(List.of(0.0, 0.0, 0.03, 0.1));
+        Dice events = dice("events");
+        double afterEvents = events.pick(List.of(0.0, 0.0, 0.03, 0.1));
         world.onEvent(where -> {
-            if (scheduler.chance(afterEvents)) {
-                scheduler.after(random.nextInt(10), () -> strikeNear(where));
+            if (events.chance(afterEvents)) {
+                scheduler.after(events.nextInt(10), () -> strikeNear(where));
             }
         });
     }
@@ -160,11 +165,11 @@ final class Faults {
         }
     }
 
-    private void strike(List<Runnable> kinds, int longestGapMs) {
-        scheduler.after(random.nextInt(longestGapMs), () -> {
+    private void strike(Dice turns, List<Runnable> kinds, int longestGapMs) {
+        scheduler.after(turns.nextInt(longestGapMs), () -> {
             if (!healed && !kinds.isEmpty()) {
-                pick(kinds).run();
-                strike(kinds, longestGapMs);
+                turns.pick(kinds).run();
+                strike(turns, kinds, longestGapMs);
             }
         });
     }
@@ -173,7 +178,7 @@ final class Faults {
         if (!healed && !mix.isEmpty()) {
             scene = world.node(where.id());
             pick(mix).run();
-            if (!sicknesses.isEmpty() && scheduler.chance(1.0 / SICKNESS_RARITY)) {
+            if (!sicknesses.isEmpty() && random.chance(1.0 / SICKNESS_RARITY)) {
                 pick(sicknesses).run();
             }
             scene = null;
@@ -189,7 +194,7 @@ final class Faults {
         Node node = anyNode();
         String kind = pick(STEPS);
         node.crashWhen(step -> {
-            boolean now = step.contains(kind) && scheduler.chance(0.3);
+            boolean now = step.contains(kind) && dice("steps").chance(0.3);
             if (now) {
                 node.crashWhen(null);
                 soon(node::start);
@@ -215,7 +220,7 @@ final class Faults {
     private void silenceDataLanes() {
         forAWhile(
                 node -> world.nodes().stream()
-                        .filter(other -> other.id() != node.id() && scheduler.chance(0.8))
+                        .filter(other -> other.id() != node.id() && random.chance(0.8))
                         .forEach(other -> world.network().silenceDataLane(node.id(), other.id())),
                 _ -> world.network().heal());
     }
@@ -241,14 +246,14 @@ final class Faults {
     private void cutAtRandom() {
         for (Node from : world.nodes()) {
             world.nodes().stream()
-                    .filter(to -> to.id() != from.id() && scheduler.chance(0.3))
+                    .filter(to -> to.id() != from.id() && random.chance(0.3))
                     .forEach(to -> world.network().cut(from.id(), to.id()));
         }
         soon(world.network()::heal);
     }
 
     private void moveReplicas() {
-        RosterChange change = scheduler.chance(0.3)
+        RosterChange change = random.chance(0.3)
                 ? new RosterChange.SetReplicas(3 + random.nextInt(world.nodes().size() - 2))
                 : new RosterChange.Assign(anyNode().id(), pick(List.of(Roster.Duty.DRAINED, Roster.Duty.ACTIVE)));
         scheduler.trace(() -> "the operator asks for " + change);
@@ -312,14 +317,18 @@ final class Faults {
     }
 
     private void soon(Runnable task) {
-        scheduler.after(random.nextInt(scheduler.chance(0.2) ? 12_000 : usualLengthMs), task);
+        scheduler.after(random.nextInt(random.chance(0.2) ? 12_000 : usualLengthMs), task);
     }
 
     private Node anyNode() {
-        return scene != null && scheduler.chance(0.5) ? scene : pick(world.nodes());
+        return scene != null && random.chance(0.5) ? scene : pick(world.nodes());
     }
 
     private <T> T pick(List<T> from) {
-        return from.get(random.nextInt(from.size()));
+        return random.pick(from);
+    }
+
+    private Dice dice(String part) {
+        return scheduler.dice("faults: " + part);
     }
 }

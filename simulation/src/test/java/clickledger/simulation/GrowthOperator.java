@@ -3,6 +3,7 @@ package clickledger.simulation;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
@@ -18,12 +19,14 @@ final class GrowthOperator {
     private static final long CONSENT_TAKEN_MS = 15_000;
 
     private final World world;
+    private final Dice dice;
     private final Inspector inspector;
     private final int firstShards;
     private boolean stopped;
 
     GrowthOperator(World world) {
         this.world = world;
+        dice = world.scheduler().dice("growth");
         inspector = new Inspector(world);
         firstShards = world.spec().initialMap().clickShards().size();
     }
@@ -31,12 +34,9 @@ final class GrowthOperator {
     /** At random moments from now on. A number that has been reached calls the next plan off. */
     void start() {
         Scheduler scheduler = world.scheduler();
-        scheduler.after(scheduler.random().nextInt(LONGEST_GAP_MS), () -> {
+        scheduler.after(dice.nextInt(LONGEST_GAP_MS), () -> {
             if (!stopped) {
-                int shards = firstShards
-                        + (scheduler.chance(0.5)
-                                ? MOST_NEW_SHARDS
-                                : scheduler.random().nextInt(MOST_NEW_SHARDS));
+                int shards = firstShards + (dice.chance(0.5) ? MOST_NEW_SHARDS : dice.nextInt(MOST_NEW_SHARDS));
                 scheduler.trace(() -> "the operator asks for " + shards + " click shards");
                 var _ = world.outside().callLeader(ShardId.CONTROL, new RosterChange.WantClickShards(shards), 1000);
                 start();
@@ -56,7 +56,7 @@ final class GrowthOperator {
     /** On a node that is only cut off. It gives up no disk, and must not wait there for a later loss. */
     void consentInVain() {
         Scheduler scheduler = world.scheduler();
-        Node node = world.node(1 + scheduler.random().nextInt(world.nodes().size()));
+        Node node = world.node(1 + dice.nextInt(world.nodes().size()));
         world.network().isolate(node);
         scheduler.runFor(1500);
         try {

@@ -17,6 +17,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.ListPeriods;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Seal;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class Readers {
 
     private final World world;
     private final Scheduler scheduler;
+    private final Dice dice;
     private final Timekeeper time;
     private final Map<ShardId, Long> watermarks = new HashMap<>();
     private final Map<List<Long>, Long> revisions = new HashMap<>();
@@ -58,18 +60,19 @@ final class Readers {
         this.world = world;
         this.time = time;
         scheduler = world.scheduler();
+        dice = scheduler.dice("readers");
     }
 
     void readSomething() {
-        long advertiserId = 1L + scheduler.random().nextInt(ADVERTISERS);
-        switch (scheduler.random().nextInt(6)) {
+        long advertiserId = 1L + dice.nextInt(ADVERTISERS);
+        switch (dice.nextInt(6)) {
             case 0 -> readPeriods();
             case 1 ->
                 read(
                         world.spec().initialMap().ledgerShardOf(advertiserId),
                         new ReadEntries(advertiserId, null, TimeRange.ALL, null, EVERYTHING),
                         answer -> entries.addAll(answer.entries()));
-            default -> readCounts(advertiserId, 1 + scheduler.random().nextInt(ADS));
+            default -> readCounts(advertiserId, 1 + dice.nextInt(ADS));
         }
     }
 

@@ -69,7 +69,7 @@ final class Schedule {
         writers = new Writers(world);
         readers = new Readers(world, time);
         tokens = new TokenUsers(world);
-        credits = new CreditSenders(world, seed);
+        credits = new CreditSenders(world);
         faults = new Faults(world);
         inspector = new Inspector(world);
         traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());

@@ -17,6 +17,7 @@ import clickledger.server.admin.auth.Secrets;
 import clickledger.server.admin.auth.SeenTokens;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.http.Problem;
+import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -28,7 +29,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -62,7 +62,7 @@ final class TokenUsers {
 
     private final World world;
     private final Scheduler scheduler;
-    private final SplittableRandom random;
+    private final Dice random;
     private final Map<SimulatedDisk, Holder> holders = new HashMap<>();
     private final List<String> created = new ArrayList<>();
     private final Set<String> maybeRevoked = new HashSet<>();
@@ -72,7 +72,7 @@ final class TokenUsers {
     TokenUsers(World world) {
         this.world = world;
         scheduler = world.scheduler();
-        random = scheduler.random().split();
+        random = scheduler.dice("tokens");
         world.onStart(this::start);
     }
 

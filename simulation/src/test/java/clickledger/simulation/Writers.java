@@ -128,7 +128,7 @@ final class Writers {
                 followMove(shard, () -> send(items, number, request));
                 return;
             }
-            int backoffMs = world.scheduler().random().nextInt(LONGEST_BACKOFF_MS);
+            int backoffMs = world.scheduler().dice("writers").nextInt(LONGEST_BACKOFF_MS);
             world.scheduler().after(backoffMs, () -> deliver(shard, items, number, request));
         });
     }

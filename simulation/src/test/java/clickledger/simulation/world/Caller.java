@@ -14,10 +14,12 @@ final class Caller implements Shards {
 
     private final World world;
     private final Scheduler scheduler;
+    private final Dice dice;
 
     Caller(World world) {
         this.world = world;
         scheduler = world.scheduler();
+        dice = scheduler.dice("callers");
     }
 
     static <T> CompletableFuture<T> absent() {
@@ -69,17 +71,12 @@ final class Caller implements Shards {
     private <R> void tryLeader(
             ShardId shard, Request<R> request, long deadlineMs, boolean maybeStored, CompletableFuture<R> answer) {
         List<Member> leaders = world.group(shard).leaders().stream()
-                .filter(member -> member.node().running() || scheduler.chance(0.1))
+                .filter(member -> member.node().running() || dice.chance(0.1))
                 .toList();
         CompletableFuture<R> attempt = leaders.isEmpty()
                 ? absent()
                 : callReplica(
-                        leaders.get(scheduler.random().nextInt(leaders.size()))
-                                .node()
-                                .id(),
-                        shard,
-                        request,
-                        Math.max(1, deadlineMs - scheduler.nowMs()));
+                        dice.pick(leaders).node().id(), shard, request, Math.max(1, deadlineMs - scheduler.nowMs()));
         var _ = attempt.handle((value, failure) -> {
             if (failure == null) {
                 answer.complete(value);

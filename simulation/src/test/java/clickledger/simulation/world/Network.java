@@ -34,6 +34,7 @@ public final class Network {
     private final Set<Integer> withoutBulk = new HashSet<>();
     private final Set<Link> withoutData = new HashSet<>();
     private final Map<Integer, Impairment> impairments = new HashMap<>();
+    private final Map<Link, Dice> dice = new HashMap<>();
     private double trouble;
     private int distanceMs;
     private long heldUntilMs;
@@ -178,22 +179,27 @@ public final class Network {
             return;
         }
         send(from, to, arrival);
-        if (from != OUTSIDE && from != to && scheduler.chance(trouble)) {
-            scheduler.after(scheduler.random().nextInt(LONGEST_DELAY_MS), () -> send(from, to, arrival));
+        if (from != OUTSIDE && from != to && diceOf(from, to).chance(trouble)) {
+            scheduler.after(diceOf(from, to).nextInt(LONGEST_DELAY_MS), () -> send(from, to, arrival));
         }
     }
 
     private void send(int from, int to, Runnable arrival) {
+        Dice link = diceOf(from, to);
         if (from == to) {
             scheduler.after(0, arrival);
-        } else if (passes(from, to) && !scheduler.chance(trouble)) {
-            int delayMs = 1 + scheduler.random().nextInt(scheduler.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
+        } else if (passes(from, to) && !link.chance(trouble)) {
+            int delayMs = 1 + link.nextInt(link.chance(trouble) ? LONGEST_DELAY_MS : USUAL_DELAY_MS);
             Impairment impaired = impairments.get(from);
             if (impaired != null) {
-                delayMs += impaired.delayMs() + (scheduler.chance(impaired.lossShare()) ? RESEND_MS : 0);
+                delayMs += impaired.delayMs() + (link.chance(impaired.lossShare()) ? RESEND_MS : 0);
             }
             scheduler.after(distanceMs + delayMs, arrival);
         }
+    }
+
+    private Dice diceOf(int from, int to) {
+        return dice.computeIfAbsent(new Link(from, to), _ -> scheduler.dice("link from " + from + " to " + to));
     }
 
     private boolean passes(int from, int to) {

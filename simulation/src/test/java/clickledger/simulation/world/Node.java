@@ -42,6 +42,7 @@ public final class Node {
 
     private final World world;
     private final Scheduler scheduler;
+    private final Dice diskDelays;
     private final int id;
     private String logKeep;
     private String copyRate = Setting.COPY_RATE.fallback();
@@ -79,17 +80,23 @@ public final class Node {
     /** When a write may last have waited for long. */
     private long heldUpMs = Long.MIN_VALUE / 2;
 
-    Node(World world, int id) {
+    /** {@code setup} decides its settings and first disks. Scripted tests rely on those that their seed gives, so add no draw here. */
+    Node(World world, int id, SplittableRandom setup) {
         this.world = world;
         this.id = id;
         scheduler = world.scheduler();
-        logKeep = LOG_KEEPS.get(scheduler.random().nextInt(LOG_KEEPS.size()));
-        data = newDisk();
-        config = newDisk();
+        diskDelays = dice("disk delays");
+        logKeep = LOG_KEEPS.get(setup.nextInt(LOG_KEEPS.size()));
+        data = new SimulatedDisk(setup.split());
+        config = new SimulatedDisk(setup.split());
     }
 
     public int id() {
         return id;
+    }
+
+    Dice dice(String part) {
+        return scheduler.dice("node " + id + ": " + part);
     }
 
     public boolean running() {
@@ -141,7 +148,7 @@ public final class Node {
 
     /** The program dies, or the power fails. */
     public void crash() {
-        if (program != null && scheduler.chance(0.5)) {
+        if (program != null && dice("crashes").chance(0.5)) {
             cutPower();
         } else {
             kill();
@@ -250,7 +257,7 @@ public final class Node {
     }
 
     public SimulatedDisk newDisk() {
-        return new SimulatedDisk(scheduler.random().split());
+        return new SimulatedDisk(dice("disks").split());
     }
 
     public SimulatedDisk dataDisk() {
@@ -279,7 +286,7 @@ public final class Node {
 
     /** Stops the machine, and becomes a fresh one of the next generation. Gives the old one, which can be started again. */
     public Node replace() {
-        predecessor = new Node(world, id);
+        predecessor = new Node(world, id, scheduler.dice("new machines").split());
         predecessor.data = data;
         predecessor.config = config;
         predecessor.generation = generation++;
@@ -519,7 +526,7 @@ public final class Node {
     }
 
     boolean appliesLate() {
-        return lateApplying > 0 && scheduler.chance(lateApplying);
+        return lateApplying > 0 && dice("late applying").chance(lateApplying);
     }
 
     /** For how long it has run with nothing wrong. A skip of the clocks looks like a stall to it. */
@@ -556,9 +563,7 @@ public final class Node {
 
     long diskDelayMs() {
         return Math.max(0, stalledUntilMs - scheduler.nowMs())
-                + Math.max(
-                        leastDiskDelayMs,
-                        scheduler.random().nextInt(diskSlow ? 900 : scheduler.chance(0.01) ? 200 : 4));
+                + Math.max(leastDiskDelayMs, diskDelays.nextInt(diskSlow ? 900 : diskDelays.chance(0.01) ? 200 : 4));
     }
 
     /** Hands a message to the program, on its loop. */

@@ -53,6 +53,7 @@ final class Program implements Machine {
 
     private final World world;
     private final Scheduler scheduler;
+    private final Dice dice;
     private final Node node;
     private final SimulatedLoop loop;
     private final SimulatedTransport transport;
@@ -73,10 +74,12 @@ final class Program implements Machine {
         this.world = world;
         this.node = node;
         scheduler = world.scheduler();
+        dice = node.dice("program");
         conduct = new Conduct(this);
-        long originMs = scheduler.random().nextLong(-1L << 40, 1L << 40);
+        long originMs = node.dice("clock").nextLong(-1L << 40, 1L << 40);
         loop = new SimulatedLoop(
                 scheduler,
+                node.dice("loop"),
                 this,
                 () -> originMs + world.elapsedMs(),
                 failure -> {
@@ -140,6 +143,7 @@ final class Program implements Machine {
             String name, Consumer<Throwable> onFailure, Consumer<DamagedFileException> onDamage) {
         SimulatedLoop fresh = new SimulatedLoop(
                 scheduler,
+                node.dice("loop of " + name),
                 this,
                 scheduler::nowMs,
                 failure -> {
@@ -198,7 +202,7 @@ final class Program implements Machine {
 
     @Override
     public RandomGenerator random() {
-        return scheduler.random();
+        return dice;
     }
 
     Scheduler scheduler() {

@@ -1,31 +1,43 @@
 package clickledger.simulation.world;
 
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** The simulation's one thread, its time and its only source of chance. */
+/** The simulation's one thread, its time and its sources of chance. */
 public final class Scheduler {
     private static final int MAX_EVENTS_PER_MS = 200_000;
     private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
 
     private final Agenda agenda = new Agenda();
+    private final long seed;
     private final SplittableRandom random;
+    private final Map<String, Dice> dice = new HashMap<>();
     private Set<Invariant> demanded = EnumSet.allOf(Invariant.class);
     private long scheduled;
     private int eventsThisMs;
     private Violation violation;
 
     public Scheduler(long seed) {
+        this.seed = seed;
         random = new SplittableRandom(seed);
     }
 
+    /** The stream of a part that tests share, such as a link or the readers. The same name gives the same stream. */
+    public Dice dice(String part) {
+        return dice.computeIfAbsent(part, _ -> new Dice(seed, part));
+    }
+
+    /** The stream of the test's own script, and of the cluster that it sets up. Everything else has its {@link #dice}. */
     public SplittableRandom random() {
         return random;
     }
 
+    /** Draws from the script's stream. */
     public boolean chance(double probability) {
         return random.nextDouble() < probability;
     }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 /** A loop of one program: the node's, or that of one run of a replica. Work on "other threads" runs whole, at a random later moment. */
 final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     private final Scheduler scheduler;
+    private final Dice dice;
     private final Program program;
     private final LongSupplier clock;
     private final Consumer<Throwable> onFailure;
@@ -33,6 +34,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
 
     SimulatedLoop(
             Scheduler scheduler,
+            Dice dice,
             Program program,
             LongSupplier clock,
             Consumer<Throwable> onFailure,
@@ -40,6 +42,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
             Runnable afterTask) {
         this.afterTask = afterTask;
         this.scheduler = scheduler;
+        this.dice = dice;
         this.program = program;
         this.clock = clock;
         this.onFailure = onFailure;
@@ -66,12 +69,12 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
 
     @Override
     public <T> CompletableFuture<T> background(Callable<T> work) {
-        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 2000 : 30), 5);
+        return elsewhere(work, dice.nextInt(dice.chance(0.05) ? 2000 : 30), 5);
     }
 
     @Override
     public <T> CompletableFuture<T> query(Callable<T> work) {
-        return elsewhere(work, scheduler.random().nextInt(scheduler.chance(0.05) ? 1000 : 5), 5);
+        return elsewhere(work, dice.nextInt(dice.chance(0.05) ? 1000 : 5), 5);
     }
 
     @Override
@@ -155,7 +158,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
         schedule(delayMs, () -> {
             try {
                 T value = work.call();
-                schedule(scheduler.random().nextInt(returnMs), () -> result.complete(value));
+                schedule(dice.nextInt(returnMs), () -> result.complete(value));
             } catch (Exception e) {
                 // A read of a log may lose a race with the deletion of its replica.
                 if (!(e instanceof UnreadableException lost && lost.problem().equals("it is missing"))) {

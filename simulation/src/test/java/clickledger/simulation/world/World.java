@@ -77,7 +77,7 @@ public final class World {
         network = new Network(scheduler);
         definition = define(spec, nodeCount, null);
         spec.initialMap().allShards().forEach(shard -> groups.add(new Group(this, shard)));
-        IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id)));
+        IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id, scheduler.random())));
         scheduler.after(0, () -> nodes.forEach(Node::start));
         new TimeBounds(this).watch();
     }
@@ -197,7 +197,8 @@ public final class World {
 
     /** Adds a machine, has the roster changed, which may name it before it answers, and gives it the addresses. */
     public Node enlist(Supplier<Roster> change) {
-        Node node = new Node(this, nodes.size() + 1);
+        Node node =
+                new Node(this, nodes.size() + 1, scheduler.dice("new machines").split());
         nodes.add(node);
         Roster roster = change.get();
         try {
@@ -291,7 +292,7 @@ public final class World {
     /** A machine that was replaced may have its successor's address. */
     Node machineAt(int id) {
         return node(id).predecessor()
-                .filter(old -> old.running() && scheduler.chance(0.1))
+                .filter(old -> old.running() && scheduler.dice("addresses").chance(0.1))
                 .orElse(node(id));
     }
 
