@@ -348,6 +348,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A wrong statement was copied before it was compared](2027-01-09-unconfirmed-statement-was-copied.md)
 - [A leader's wrong result can show before the recount corrects it (fixed in part)](2027-01-09-a20-lone-error-shows-on-dashboards.md)
 - [A copy of a wrong file could outvote the sound replica (fixed in part)](2027-01-09-a21-copied-file-outvotes-a-sound-one.md)
+- [A replica that was about to replay claimed to have made its file twice](2027-01-10-one-computation-counted-as-two.md)
 - [A node started on a heap that was too small for its replicas](2027-01-09-a27-too-small-a-heap-starts.md)
 - [A node that had just started took over 5 s to answer a write](2027-01-09-a32-slow-answers-after-a-start.md)
 - [A second cluster silenced `BackupBehind`, and a storing replica lagged unseen](2027-01-09-k143-alerts-miss-two-lags.md)

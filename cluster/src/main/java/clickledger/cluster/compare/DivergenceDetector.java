@@ -45,6 +45,7 @@ public final class DivergenceDetector {
     private final NodeLoop loop;
     private final Shards shards;
     private final Replays replays;
+    private final Replays.Earlier earlierRuns;
     private final DigestTable table;
     private final SuccessorCheck successors;
     private final FileBytesDigests fileBytes = new FileBytesDigests();
@@ -68,6 +69,7 @@ public final class DivergenceDetector {
         this.loop = loop;
         this.shards = shards;
         this.replays = replays;
+        earlierRuns = replays.earlier();
         table = new DigestTable(replica.node(), replica.appliedIndex());
         successors = new SuccessorCheck(replica.shard(), loop, shards);
     }
@@ -155,7 +157,7 @@ public final class DivergenceDetector {
 
     /** Likewise for one part of the checkpoint. */
     public boolean isMadeTwice(long index, StateDigest part) {
-        return table.isConfirmed(part) || stored.contains(part) || replays.hasRemade(index, part);
+        return table.isConfirmed(part) || stored.contains(part) || earlierRuns.hasRemade(index, part);
     }
 
     /** Whether this run has since made one of its digests otherwise. Only the later one is compared. */
@@ -214,7 +216,7 @@ public final class DivergenceDetector {
         if (replica.hasCopied(digest.name()) && !table.isConfirmed(digest)) {
             return Vote.Origin.COPIED;
         }
-        return replays.hasMadeBefore(digest) && inputs.stream().allMatch(table::isConfirmed)
+        return earlierRuns.hasMade(digest) && inputs.stream().allMatch(table::isConfirmed)
                 ? Vote.Origin.MADE_TWICE
                 : Vote.Origin.MADE;
     }

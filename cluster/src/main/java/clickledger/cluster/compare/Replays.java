@@ -31,6 +31,19 @@ public final class Replays {
     /** The last entry that it had applied when it last replayed for lack of a second replica. */
     private long remadeThrough = -1;
 
+    /** What the runs before one run had made. */
+    record Earlier(List<Map<String, StateDigest>> runs, long remadeThrough) {
+        /** A replay may err too, so it proves nothing where it differs from the runs before. A further one then decides. */
+        boolean hasRemade(long index, StateDigest digest) {
+            return index <= remadeThrough
+                    && (hasMade(digest) || runs.stream().noneMatch(run -> run.containsKey(digest.name())));
+        }
+
+        boolean hasMade(StateDigest digest) {
+            return runs.stream().anyMatch(run -> digest.equals(run.get(digest.name())));
+        }
+    }
+
     public Replays(ShardId shard, Mends mends) {
         this.shard = shard;
         this.mends = mends;
@@ -59,14 +72,9 @@ public final class Replays {
         doubt(digests, "what it made of the same log again");
     }
 
-    /** A replay may err too, so it proves nothing where it differs from the runs before. A further one then decides. */
-    boolean hasRemade(long index, StateDigest digest) {
-        return index <= remadeThrough
-                && (hasMadeBefore(digest) || earlierRuns.stream().noneMatch(run -> run.containsKey(digest.name())));
-    }
-
-    boolean hasMadeBefore(StateDigest digest) {
-        return earlierRuns.stream().anyMatch(run -> digest.equals(run.get(digest.name())));
+    /** For a run that begins. One that has ended may still answer, and must not find its own digests among the earlier ones. */
+    Earlier earlier() {
+        return new Earlier(earlierRuns, remadeThrough);
     }
 
     void made(StateDigest digest) {
