@@ -198,6 +198,15 @@ class InheritedFilesTest {
         script.world.node(3).start();
         script.await(
                 "the child has it", () -> attemptFiles(script, CHILD).stream().allMatch(files -> files > 0));
+        // The audit demands it of the parent too, whose replicas ask for it every 10 s.
+        assertThat(script.world
+                        .scheduler()
+                        .runUntil(
+                                () -> script.world.nodes().stream()
+                                        .allMatch(node -> node.dataDisk().exists(path)),
+                                11_000))
+                .as("each replica of the parent has it")
+                .isTrue();
         script.end();
     }
 
