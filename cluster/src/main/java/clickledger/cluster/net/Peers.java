@@ -157,6 +157,11 @@ public final class Peers {
         return transport.self();
     }
 
+    /** Random for each run of the node. */
+    long bootId() {
+        return bootId;
+    }
+
     public Directory directory() {
         return directory;
     }

@@ -2,6 +2,7 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
 import clickledger.core.model.ShardMap;
@@ -10,6 +11,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.replica.Ticketed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,21 @@ public final class Router implements Shards {
         }
     }
 
+    /** The same for a write with a ticket. */
+    @Format(value = "net.with-ticket", since = 5)
+    record WithTicket(ShardId shard, long ticket, @Tagged Request<?> write) implements Request<Object>, Packed {
+        WithTicket(Packed.In in) {
+            this(ShardId.read(in.fields()), in.fields().readSigned(), (Request<?>) in.readRecord(Request.class));
+        }
+
+        @Override
+        public void pack(Packed.Out out) {
+            shard.writeTo(out.fields());
+            out.fields().writeSigned(ticket);
+            out.writeRecord(write);
+        }
+    }
+
     public Router(Transport transport, Peers peers, NodeLoop loop) {
         this.loop = loop;
         deadlines = new Deadlines(loop);
@@ -61,6 +78,10 @@ public final class Router implements Shards {
         transport.serve(
                 ToReplica.class,
                 (_, message) -> handleHere(message.shard(), message.request()).thenApply(answer -> answer));
+        transport.serve(
+                WithTicket.class,
+                (_, message) -> handleHere(message.shard(), ((Ticketed) message.write()).withTicket(message.ticket()))
+                        .thenApply(answer -> answer));
         peers.onLeadersChanged(() -> unanswered.values().forEach(LeaderCall::followLeader));
     }
 
@@ -78,9 +99,9 @@ public final class Router implements Shards {
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs, long patienceMs) {
         long nowMs = loop.elapsedMs();
-        LeaderCall<R> call =
-                new LeaderCall<>(shard, request, nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
         long id = callIds.incrementAndGet();
+        LeaderCall<R> call = new LeaderCall<>(
+                shard, ticketed(request, id), nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
         unanswered.put(id, call);
         call.attempt(0);
         return call.answer.whenComplete((_, _) -> unanswered.remove(id));
@@ -92,7 +113,9 @@ public final class Router implements Shards {
         if (node == transport.self()) {
             return (CompletableFuture<R>) deadlines.bounded(handleHere(shard, request), node, timeoutMs);
         }
-        ToReplica message = new ToReplica(shard, request);
+        Request<Object> message = request instanceof Ticketed write && write.ticket() != Ticketed.NONE
+                ? new WithTicket(shard, write.ticket(), request)
+                : new ToReplica(shard, request);
         return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
     }
 
@@ -145,6 +168,13 @@ public final class Router implements Shards {
     @Override
     public boolean isAvoided(int node) {
         return peers.avoided().contains(node);
+    }
+
+    @SuppressWarnings("unchecked") // It is the same write.
+    private <R> Request<R> ticketed(Request<R> request, long callId) {
+        return request instanceof Ticketed write && peers.directory().allows(FormatGate.TICKETS)
+                ? (Request<R>) write.withTicket(write.ticketFor(peers.bootId(), callId))
+                : request;
     }
 
     private CompletableFuture<?> handleHere(ShardId shard, Request<?> request) {

@@ -70,8 +70,10 @@ sealed interface Pending {
         }
     }
 
+    /** It has its request's {@code ticket} if the group is all of that request. */
     record Verdicts(
             Writes.VerdictGroup group,
+            long ticket,
             Map<String, FiledClick> filed,
             List<LineageRead> lineages,
             int bytes,
@@ -79,7 +81,7 @@ sealed interface Pending {
             implements Write {
         @Override
         public Write with(List<LineageRead> lineages) {
-            return new Verdicts(group, filed, lineages, bytes, answer);
+            return new Verdicts(group, ticket, filed, lineages, bytes, answer);
         }
 
         @Override

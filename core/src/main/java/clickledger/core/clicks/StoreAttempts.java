@@ -5,6 +5,8 @@ import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.Ticketed;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 
 /**
  * Stores attempts in their click shard's log. The answer comes once a majority has them on disk.
@@ -14,8 +16,16 @@ import clickledger.core.replica.Request;
  * @param digest of the rows, made before they were packed
  */
 @Format(value = "click.store-columns", since = 3)
-public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implements Request<Stored>, Packed {
+public record StoreAttempts(
+        byte[] rows,
+        int count,
+        EntryDigest digest,
+        @JsonIgnore long ticket) implements Request<Stored>, Ticketed, Packed {
     public static final int MAX_BYTES = 8 << 20;
+
+    public StoreAttempts(byte[] rows, int count, EntryDigest digest) {
+        this(rows, count, digest, NONE);
+    }
 
     public StoreAttempts(byte[] rows, int count) {
         this(rows, count, EntryDigest.of(new AttemptRows(rows)));
@@ -34,6 +44,16 @@ public record StoreAttempts(byte[] rows, int count, EntryDigest digest) implemen
         out.fields().writeUnsigned(count);
         out.fields().writeSigned(digest.sum());
         out.fields().writeSigned(digest.indexedSum());
+    }
+
+    @Override
+    public StoreAttempts withTicket(long ticket) {
+        return new StoreAttempts(rows, count, digest, ticket);
+    }
+
+    @Override
+    public long contentHash() {
+        return digest.sum() + digest.indexedSum();
     }
 
     @Override

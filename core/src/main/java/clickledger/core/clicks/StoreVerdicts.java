@@ -6,6 +6,8 @@ import clickledger.core.model.RuleVerdictIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import clickledger.core.replica.Request;
+import clickledger.core.replica.Ticketed;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 
 /**
@@ -17,8 +19,15 @@ import java.util.List;
  * @param onlyIfNew whether a verdict whose key is held against it is left out, and answered as a duplicate
  */
 @Format("click.store-verdicts")
-public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew)
-        implements Request<Stored>, Packed {
+public record StoreVerdicts(
+        List<Verdict> verdicts,
+        List<Integer> onlyIfFound,
+        boolean onlyIfNew,
+        @JsonIgnore long ticket) implements Request<Stored>, Ticketed, Packed {
+    public StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew) {
+        this(verdicts, onlyIfFound, onlyIfNew, NONE);
+    }
+
     public StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) {
         this(verdicts, onlyIfFound, false);
     }
@@ -45,6 +54,21 @@ public record StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, b
         out.writeList(verdicts, verdict -> VerdictRows.append(out.fields(), verdict));
         out.writeList(onlyIfFound, place -> out.fields().writeUnsigned(place));
         out.fields().writeUnsigned(onlyIfNew ? 1 : 0);
+    }
+
+    @Override
+    public StoreVerdicts withTicket(long ticket) {
+        return new StoreVerdicts(verdicts, onlyIfFound, onlyIfNew, ticket);
+    }
+
+    @Override
+    public long contentHash() {
+        long hash = 0;
+        for (Verdict verdict : verdicts) {
+            hash = 31 * (31 * hash + verdict.clickId().hashCode())
+                    + verdict.verdictId().hashCode();
+        }
+        return hash;
     }
 
     @Override

@@ -98,6 +98,10 @@ final class VerdictScreen {
         return new Writes.VerdictGroup(kept, stampMs, Writes.Found.of(candidates));
     }
 
+    boolean keptAll() {
+        return kept.size() == statuses.length;
+    }
+
     /** They must be logged before the {@link #group}, which may hold their voids. */
     List<String> misses() {
         return misses;

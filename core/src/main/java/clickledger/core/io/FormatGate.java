@@ -6,7 +6,10 @@ package clickledger.core.io;
  */
 public enum FormatGate {
     /** A replica serves while it builds its table of ids, and says so. Until then it has not caught up before it can lead. */
-    SERVING_WHILE_BUILDING(5);
+    SERVING_WHILE_BUILDING(5),
+
+    /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
+    TICKETS(5);
 
     private final int since;
 

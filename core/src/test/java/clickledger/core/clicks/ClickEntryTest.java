@@ -58,6 +58,22 @@ class ClickEntryTest {
     }
 
     @Test
+    void onlyAnEntryWithTicketsHasVersion5() {
+        Writes writes = writes(Boundaries.NONE, new EntryDigest(1, 2), NO_LINKS);
+        Tickets tickets = new Tickets(
+                List.of(new Tickets.OfAttempts(Long.MIN_VALUE, 300, 2)), List.of(new Tickets.OfVerdicts(-1, 0)));
+
+        byte[] bytes = ClickEntry.encode(writes, tickets, attempts);
+
+        assertThat(HexFormat.of().formatHex(tickets.encode())).isEqualTo("01ffffffffffffffffff01ac0202010100");
+        assertThat(Header.read(bytes, 0).version()).isEqualTo(5);
+        assertThat(Header.read(ClickEntry.encode(writes, Tickets.NONE, attempts), 0).version()).isEqualTo(4);
+        ClickEntry read = (ClickEntry) ClickEntry.decode(bytes);
+        assertThat(read.tickets()).isEqualTo(tickets);
+        assertThat(read.writes()).usingRecursiveComparison().isEqualTo(writes);
+    }
+
+    @Test
     void countsOfRowsComeBack() {
         Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2), NO_LINKS);
         RowCounts counts = new RowCounts(0, 300);

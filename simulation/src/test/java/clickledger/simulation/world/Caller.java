@@ -4,6 +4,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.replica.Ticketed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -29,13 +30,22 @@ final class Caller implements Shards {
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
         CompletableFuture<R> answer = new CompletableFuture<>();
-        tryLeader(shard, request, scheduler.nowMs() + timeoutMs, false, answer);
+        tryLeader(shard, ticketed(request), scheduler.nowMs() + timeoutMs, false, answer);
         return answer;
     }
 
     @Override
     public <R> CompletableFuture<R> callReplica(int node, ShardId shard, Request<R> request, long timeoutMs) {
-        return call(node, request, timeoutMs, (program, sent) -> program.host().handle(shard, sent));
+        return call(
+                node,
+                request,
+                timeoutMs,
+                (program, sent) -> program.host()
+                        .handle(
+                                shard,
+                                request instanceof Ticketed write
+                                        ? ((Ticketed) sent).withTicket(write.ticket())
+                                        : sent));
     }
 
     @Override
@@ -50,6 +60,14 @@ final class Caller implements Shards {
                 .filter(Member::serving)
                 .map(member -> member.node().id())
                 .toList();
+    }
+
+    /** As a node's router does. */
+    @SuppressWarnings("unchecked") // It is the same write.
+    private <R> Request<R> ticketed(Request<R> request) {
+        return request instanceof Ticketed write
+                ? (Request<R>) write.withTicket(write.ticketFor(0, world.nextCall()))
+                : request;
     }
 
     private <R> CompletableFuture<R> call(

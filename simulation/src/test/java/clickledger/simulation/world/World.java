@@ -66,6 +66,7 @@ public final class World {
     private boolean trustsEveryDisk;
     private Buckets buckets;
     private long lastWordMs = Long.MIN_VALUE;
+    private long outsideCalls;
     private long skippedMs;
     private long skippedAtMs;
 
@@ -269,6 +270,10 @@ public final class World {
     /** How clients reach the cluster. */
     public Shards outside() {
         return new Caller(this);
+    }
+
+    long nextCall() {
+        return ++outsideCalls;
     }
 
     /** What a right wall clock shows. */
