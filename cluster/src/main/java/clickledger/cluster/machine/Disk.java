@@ -4,6 +4,7 @@ import clickledger.core.io.FileStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -61,6 +62,11 @@ public interface Disk {
 
     /** Exactly {@code length} bytes. */
     byte[] read(String path, long offset, int length) throws IOException;
+
+    /** Where the system can send the file from. Empty for a link, since a cold disk may hang. */
+    default Optional<Path> pathToSend(String path) {
+        return Optional.empty();
+    }
 
     /** Reads what an {@link Appender} wrote, as the disk has it and not as a cache does. It stops at the file's end. */
     byte[] readUncached(String path, long offset, int maxLength) throws IOException;

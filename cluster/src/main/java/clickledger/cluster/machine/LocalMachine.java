@@ -4,6 +4,8 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.replica.Request;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,8 @@ public final class LocalMachine implements Machine, AutoCloseable {
     private final OwnLoad load;
     private final EventLoopGroup peerThreads;
     private final EventLoopGroup bulkThreads = SocketLoop.group("peer-bulk", 1, SocketLoop::new);
+    private final EventLoopGroup streamThreads = new MultiThreadIoEventLoopGroup(
+            4, Thread.ofPlatform().name("peer-stream-", 0).daemon().factory(), NioIoHandler.newFactory());
     private final SocketLoop first;
     private final NodeLoop loop;
     private final Guests guests;
@@ -133,6 +137,11 @@ public final class LocalMachine implements Machine, AutoCloseable {
         };
     }
 
+    /** For sending whole files. These wait for the disk, so they are no loops that other threads help. Each starts when it is needed. */
+    public EventLoopGroup streamThreads() {
+        return streamThreads;
+    }
+
     /** For the long answers of other nodes. */
     public Executor decoders() {
         return workers.decoders();
@@ -142,6 +151,8 @@ public final class LocalMachine implements Machine, AutoCloseable {
     public void close() {
         peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         bulkThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        // One may hang on a disk.
+        var _ = streamThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         workers.close();
     }
 

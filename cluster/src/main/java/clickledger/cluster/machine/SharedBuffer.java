@@ -49,7 +49,9 @@ public final class SharedBuffer {
 
                     @Override
                     public ByteBuf allocate(ByteBufAllocator allocator) {
-                        return ((SocketLoop) channel.eventLoop()).readBuffer().take(allocator, BYTES);
+                        return channel.eventLoop() instanceof SocketLoop loop
+                                ? loop.readBuffer().take(allocator, BYTES)
+                                : allocator.ioBuffer();
                     }
                 };
             }

@@ -2,6 +2,8 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.Inflow;
+import clickledger.cluster.net.Outflow;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Futures;
@@ -9,6 +11,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +85,11 @@ final class OldFormatFence implements Transport {
     @Override
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
         open.serve(type, (from, request) -> passes(from, request) ? handler.handle(from, request) : refuse(from));
+    }
+
+    @Override
+    public Optional<Inflow> stream(int node, Request<Outflow> request, long sizeBytes, long patienceMs) {
+        return passes(node, request) ? open.stream(node, request, sizeBytes, patienceMs) : Optional.empty();
     }
 
     @Override

@@ -3,6 +3,7 @@ package clickledger.cluster.net;
 import clickledger.core.replica.Refusal;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -23,6 +24,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,28 @@ final class Link {
         probe = Frame.of(SilenceWatch.PROBE, hello);
         this.address = address;
         this.tls = tls;
+    }
+
+    /** Begins a connection to another node. {@code furnish} adds the handlers that follow TLS. */
+    static ChannelFuture dial(
+            EventLoop loop,
+            InetSocketAddress address,
+            @Nullable Supplier<SslContext> tls,
+            ChannelGroup channels,
+            Consumer<Channel> furnish) {
+        return new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        channels.add(opened);
+                        PeerTransport.beginPipeline(opened, tls == null ? null : tls.get());
+                        furnish.accept(opened);
+                    }
+                })
+                .connect(address);
     }
 
     CompletableFuture<Object> call(Object request, long timeoutMs) {
@@ -162,25 +186,12 @@ final class Link {
     }
 
     private void connect(InetSocketAddress found) {
-        var connecting = new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel opened) {
-                        channels.add(opened);
-                        PeerTransport.beginPipeline(opened, tls == null ? null : tls.get());
-                        writer = FrameWriter.of(opened, goneBytes -> unsentBytes.addAndGet(-goneBytes));
-                        watch = new SilenceWatch(
-                                opened,
-                                hello.toNode(),
-                                () -> greet(probe),
-                                () -> !calls.isEmpty() || silences.get() > 0);
-                        opened.pipeline().addLast(watch, FrameDecoder.forCaller(Link.this::receive));
-                    }
-                })
-                .connect(found);
+        var connecting = dial(loop, found, tls, channels, opened -> {
+            writer = FrameWriter.of(opened, goneBytes -> unsentBytes.addAndGet(-goneBytes));
+            watch = new SilenceWatch(
+                    opened, hello.toNode(), () -> greet(probe), () -> !calls.isEmpty() || silences.get() > 0);
+            opened.pipeline().addLast(watch, FrameDecoder.forCaller(this::receive));
+        });
         channel = connecting.channel();
         connecting.addListener(done -> {
             if (done.isSuccess()) {

@@ -11,6 +11,7 @@ import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -54,6 +55,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Executor decoders;
     private final ChannelGroup channels;
     private final Deadlines deadlines;
+    private final Streams streams;
     private final Frame probeAnswer =
             Frame.of(SilenceWatch.PROBE, new Refused(Refusal.Code.UNAVAILABLE, "it is only a probe"));
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
@@ -80,6 +82,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         decoders = machine.decoders();
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
+        streams = new Streams(machine.streamThreads());
     }
 
     /** Starts to accept connections. A request whose handler is not there yet is refused. */
@@ -139,7 +142,20 @@ public final class PeerTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public Optional<Inflow> stream(int node, Request<Outflow> request, long sizeBytes, long patienceMs) {
+        EventLoop thread = threadFor(request.lane());
+        return directory
+                .find(node)
+                .flatMap(member -> streams.newInflow(thread, node, sizeBytes, patienceMs)
+                        .map(inflow -> {
+                            connect(inflow, thread, member, request);
+                            return inflow;
+                        }));
+    }
+
+    @Override
     public void reset(int node) {
+        streams.reset(node);
         links.forEach((route, link) -> {
             if (route.member().id() == node) {
                 link.reset();
@@ -184,6 +200,47 @@ public final class PeerTransport implements Transport, AutoCloseable {
         var _ = channel.close();
     }
 
+    /** Runs {@code arrived} on the other loop. */
+    static void move(Channel channel, EventLoop other, Runnable arrived) {
+        channel.deregister()
+                .addListener(_ -> other.register(channel).addListener(moved -> {
+                    if (moved.isSuccess()) {
+                        arrived.run();
+                    } else {
+                        drop(channel, moved.cause());
+                    }
+                }));
+    }
+
+    private void connect(SocketInflow inflow, EventLoop thread, Member member, Request<Outflow> request) {
+        List<Frame> greeting = List.of(
+                Frame.of(Link.NO_ANSWER, directory.hello(clusterId, member.id())),
+                Frame.of(SocketInflow.CALL, request));
+        Futures.whenDone(lookUp(member), (found, failure) -> {
+            if (failure != null) {
+                inflow.breakOff("has no address");
+                return;
+            }
+            ChannelFuture dialing = Link.dial(
+                    thread,
+                    found,
+                    tls == null ? null : tls::client,
+                    channels,
+                    opened -> opened.pipeline().addLast(inflow));
+            dialing.addListener(done -> {
+                if (done.isSuccess()) {
+                    inflow.begin(dialing.channel(), greeting);
+                } else {
+                    inflow.breakOff("found no connection");
+                }
+            });
+        });
+    }
+
+    private EventLoop threadFor(Request.Lane lane) {
+        return laneThreads.apply(lane).orElseGet(threads::next);
+    }
+
     private Link linkFor(int node, Request<?> request) {
         Member member = directory
                 .find(node)
@@ -194,7 +251,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private Link newLink(Route route) {
         Member member = route.member();
         return new Link(
-                laneThreads.apply(route.lane()).orElseGet(threads::next),
+                threadFor(route.lane()),
                 directory.hello(clusterId, member.id()),
                 () -> lookUp(member),
                 tls == null ? null : tls::client,
@@ -268,7 +325,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 answer(from, first);
             } else {
                 held = new ArrayList<>(List.of(first));
-                thread.execute(() -> moveTo(other));
+                thread.execute(() -> move(channel, other, () -> arrived(other)));
             }
         }
 
@@ -285,17 +342,6 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 // Handling it meets the same failure, and tells the caller.
                 return null;
             }
-        }
-
-        private void moveTo(EventLoop other) {
-            channel.deregister()
-                    .addListener(_ -> other.register(channel).addListener(moved -> {
-                        if (moved.isSuccess()) {
-                            arrived(other);
-                        } else {
-                            drop(channel, moved.cause());
-                        }
-                    }));
         }
 
         private void arrived(EventLoop other) {
@@ -316,6 +362,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
             CompletableFuture<?> handled = handle(from, frame);
             if (callId == Link.NO_ANSWER) {
                 forget(handled);
+            } else if (callId == SocketInflow.CALL) {
+                Futures.whenDone(handled, (answer, _) -> sendFile(answer));
             } else {
                 Futures.whenDone(handled, (answer, failure) -> send(frameOf(callId, answer, failure)));
             }
@@ -328,6 +376,15 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 return dispatch(from.fromNode(), request);
             } catch (RuntimeException | Error e) {
                 return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        /** A stream has no way to say why not, so its caller then asks by other means. */
+        private void sendFile(@Nullable Object answer) {
+            if (answer instanceof Outflow outflow && !thread.isShuttingDown()) {
+                thread.execute(() -> streams.send(channel, outflow.file()));
+            } else {
+                var _ = channel.close();
             }
         }
 

@@ -1,6 +1,7 @@
 package clickledger.cluster.net;
 
 import clickledger.core.replica.Request;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Carries requests between the nodes of one cluster. Futures complete on shared threads, which must not block. */
@@ -20,6 +21,15 @@ public interface Transport {
 
     /** Sends a request once, and wants no answer. It is dropped if it can't leave soon. */
     void send(int node, Request<?> request);
+
+    /**
+     * Asks another node for a file of that size. Empty if this transport has no stream to spare.
+     *
+     * @param patienceMs how long the node may be silent
+     */
+    default Optional<Inflow> stream(int node, Request<Outflow> request, long sizeBytes, long patienceMs) {
+        return Optional.empty();
+    }
 
     /** Drops the connections to a node that has gone silent, failing their calls. */
     void reset(int node);

@@ -9,7 +9,10 @@ public enum FormatGate {
     SERVING_WHILE_BUILDING(5),
 
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
-    TICKETS(5);
+    TICKETS(5),
+
+    /** A large file is copied as a stream, on a connection of its own. Until then it comes in chunks. */
+    STREAMED_FILES(5);
 
     private final int since;
 

@@ -67,7 +67,9 @@ class ClickEntryTest {
 
         assertThat(HexFormat.of().formatHex(tickets.encode())).isEqualTo("01ffffffffffffffffff01ac0202010100");
         assertThat(Header.read(bytes, 0).version()).isEqualTo(5);
-        assertThat(Header.read(ClickEntry.encode(writes, Tickets.NONE, attempts), 0).version()).isEqualTo(4);
+        assertThat(Header.read(ClickEntry.encode(writes, Tickets.NONE, attempts), 0)
+                        .version())
+                .isEqualTo(4);
         ClickEntry read = (ClickEntry) ClickEntry.decode(bytes);
         assertThat(read.tickets()).isEqualTo(tickets);
         assertThat(read.writes()).usingRecursiveComparison().isEqualTo(writes);
