@@ -85,6 +85,14 @@ groups:
           summary: "Clicks or verdicts have begun to come too late to count."
           runbook: docs/runbooks.md#itemstooold
 
+      # With on_rejected=continue or a dead-letter topic, their sender carries on.
+      - alert: VerdictsRefused
+        expr: sum by (job) (increase(clickledger_gateway_verdicts_total{result="invalid"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Verdicts are refused as invalid, so clicks may stay billed or void."
+          runbook: docs/runbooks.md#verdictsrefused
+
       - alert: NodeDown
         expr: up{job=~"clickledger.*"} == 0
         for: 2m

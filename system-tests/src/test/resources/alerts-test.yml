@@ -234,6 +234,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ItemsTooOld", job="a"}', value: 1}
           - {labels: '{alertname="ItemsTooOld", job="b"}', value: 1}
+  - name: one refused verdict among many is noticed
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_gateway_verdicts_total{job="a", result="accepted"}', values: 0+90000x30}
+      - {series: 'clickledger_gateway_verdicts_total{job="a", result="invalid"}', values: 0x25 1x4}
+      - {series: 'clickledger_gateway_verdicts_total{job="b", result="invalid"}', values: 7x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="ticket"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="VerdictsRefused", job="a"}', value: 1}
   - name: a healthy second cluster hides nothing
     interval: 1m
     input_series:

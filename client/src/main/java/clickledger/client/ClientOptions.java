@@ -38,6 +38,7 @@ public final class ClientOptions {
     @Nullable
     Consumer<String> onDelay;
 
+    List<String> ignored = List.of();
     boolean strictOrder;
     boolean routing = true;
     boolean hedging = true;
@@ -146,6 +147,15 @@ public final class ClientOptions {
      */
     public ClientOptions waitForClusterTime(boolean on) {
         this.waitsForClusterTime = on;
+        return this;
+    }
+
+    /**
+     * Declares that these unknown fields, in a {@link Batch} of verdicts or credits, change nothing. The cluster rejects an item with
+     * any other but {@code note}. Nodes before 0.5.0 refuse such a request.
+     */
+    public ClientOptions ignore(String... fields) {
+        this.ignored = List.of(fields);
         return this;
     }
 

@@ -139,6 +139,26 @@ class ClickLedgerClientTest {
     }
 
     @Test
+    void declaresIgnoredFieldsWithVerdictsAndCreditsOnly() throws IOException {
+        try (StubNode node = StubNode.answering(ALL_ACCEPTED);
+                ClickLedgerClient client = ClickLedgerClient.to(node.url())
+                        .ignore("score", "a,b&c")
+                        .open()) {
+            for (Batch.Kind kind : Batch.Kind.values()) {
+                Batch.Builder batch = new Batch.Builder(kind);
+                batch.addJson(new byte[] {'{', '}'}, 0, 2);
+                client.send(batch.build()).join();
+            }
+
+            String query = "?ignore=score%2Ca%3Fb%26c";
+            assertThat(node.received)
+                    .map(StubNode.Received::target)
+                    .containsExactly(
+                            "/v1/clicks", "/v1/verdicts" + query, "/v1/credits" + query, "/v1/credits/preview" + query);
+        }
+    }
+
+    @Test
     void handsAnItemBackWhenTimeIsUp() throws IOException {
         try (StubNode node = StubNode.answering(UNAVAILABLE);
                 ClickLedgerClient client = ClickLedgerClient.to(node.url())

@@ -3,10 +3,13 @@ package clickledger.kafka;
 import clickledger.client.Batch;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Date;
 import org.apache.kafka.connect.data.Field;
@@ -32,10 +35,10 @@ final class FieldMapping {
     private static final List<String> VERDICT =
             List.of("verdict_id", "click_id", "action", "reason", "public_reason", "event_time", "advertiser_id");
 
-    private static final Pattern NAME_OF_CURRENCY = Pattern.compile("(?i)cur|ccy");
+    private static final Pattern NAME_OF_CURRENCY = Pattern.compile("(?i)currency|ccy|^cur\\z");
 
-    /** The cluster takes a longer value for a note. */
-    private static final int MAX_CURRENCY_CHARACTERS = 24;
+    /** What the API's list of ignored fields has a question mark for. */
+    private static final Pattern UNWRITABLE = Pattern.compile("[,\\p{C}\\p{Z}&&[^ ]]|^ | \\z|^\\z");
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -48,6 +51,8 @@ final class FieldMapping {
     private final Batch.Kind kind;
     private final Map<String, JsonPointer> places = new LinkedHashMap<>();
     private final JsonPointer costParent;
+    private final Set<String> ignored = new HashSet<>();
+    private String statedCurrency = "";
     private boolean trustsDefaults;
 
     /** Each renaming is {@code FIELD=NAME} or {@code FIELD=/JSON/POINTER}. */
@@ -74,6 +79,32 @@ final class FieldMapping {
         return this;
     }
 
+    /** These fields stay in Kafka. Unlike a declaration in the request, that works with nodes of any release. */
+    FieldMapping ignoring(List<String> names) {
+        for (String name : names) {
+            if (kind == Batch.Kind.CLICKS) {
+                throw new IllegalArgumentException("it is for verdicts; a click may have any other fields");
+            } else if (places.containsKey(name)) {
+                throw new IllegalArgumentException(name + " is always read, and can't be ignored");
+            }
+            ignored.add(fold(name));
+        }
+        return this;
+    }
+
+    /** For clicks that have no currency. An empty code states none. */
+    FieldMapping stating(String currency) {
+        if (!currency.isEmpty() && (kind != Batch.Kind.CLICKS || !currency.matches("[A-Za-z]{3}"))) {
+            throw new IllegalArgumentException("it is for clicks, and must be a code such as USD");
+        }
+        statedCurrency = currency;
+        return this;
+    }
+
+    private static String fold(String name) {
+        return UNWRITABLE.matcher(name).replaceAll("?").replace(' ', '_').toLowerCase(Locale.ROOT);
+    }
+
     private static JsonPointer topLevel(String name) {
         return JsonPointer.empty().appendProperty(name);
     }
@@ -91,7 +122,8 @@ final class FieldMapping {
             }
             return item;
         } catch (JacksonException e) {
-            throw invalid("the value is not JSON: " + e.getOriginalMessage());
+            throw invalid("the value is not JSON: "
+                    + e.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized as one since).*", ""));
         }
     }
 
@@ -163,29 +195,41 @@ final class FieldMapping {
                 && (record.hasNonNull("currency") || record.at(costParent).hasNonNull("currency"))) {
             // Without it, the cost would be billed in the cluster's currency.
             throw passedOver("currency");
-        } else if (item.path("currency").stringValue("").isEmpty()) {
-            addCurrencies(record, item);
-            if (!costParent.matches()) {
-                addCurrencies(record.at(costParent), item);
-            }
+        } else if (!item.hasNonNull("currency")
+                || "".equals(item.path("currency").stringValue(null))) {
+            tellCurrency(record, item);
         }
         return item;
     }
 
-    /** The cluster alone knows which names, such as currency_code, are of the cost's currency, and how one is spelt. */
+    private void tellCurrency(ObjectNode record, ObjectNode click) {
+        if (!statedCurrency.isEmpty()) {
+            if (!record.at(costParent).path("currency").asString("").isEmpty()
+                    || !record.path("currency").asString("").isEmpty()) {
+                throw passedOver("currency");
+            }
+            click.put("currency", statedCurrency);
+            return;
+        }
+        addCurrencies(record, click);
+        if (!costParent.matches()) {
+            addCurrencies(record.at(costParent), click);
+        }
+    }
+
+    /** The cluster judges whether each names its currency. A second cur gets a prefix, since cur_ would be any other field. */
     private void addCurrencies(JsonNode parent, ObjectNode click) {
         parent.forEachEntry((name, value) -> {
-            String text = value.stringValue("");
-            if (!text.isEmpty()
-                    && text.length() <= MAX_CURRENCY_CHARACTERS
-                    && NAME_OF_CURRENCY.matcher(name).find()) {
-                click.set(freeName(name, click), value);
+            if (!value.isNull() && NAME_OF_CURRENCY.matcher(name).find() && !value.equals(click.get(name))) {
+                click.set(
+                        freeName(name.equalsIgnoreCase("cur") && click.has(name) ? "currency_" + name : name, click),
+                        value);
             }
         });
     }
 
     /**
-     * The cluster refuses a verdict with a field such as dry_run or amount. Without that field, it would void a whole click.
+     * The cluster refuses a verdict with an unknown field, which may change what it means, so all go along but the ignored.
      * It looks only at the top level, so the fields beside a nested one that is taken move up with it.
      */
     private void addOtherFields(JsonNode parent, List<JsonPointer> taken, ObjectNode verdict) {
@@ -197,14 +241,17 @@ final class FieldMapping {
                 return;
             }
             if (!places.containsKey(name)) {
-                verdict.set(freeName(name, verdict), value);
+                String free = freeName(name, verdict);
+                if (!ignored.contains(fold(name)) && !ignored.contains(fold(free))) {
+                    verdict.set(free, value);
+                }
             } else if (!value.isNull() && !verdict.hasNonNull(name)) {
                 throw passedOver(name);
             }
         });
     }
 
-    /** An envelope and its content may each have a status or a currency. The cluster judges a name by its letters, and never judges a note. */
+    /** An envelope and its content may each have a status or a currency. A second note replaces the first. */
     private static String freeName(String name, ObjectNode item) {
         return item.hasNonNull(name) && !name.equalsIgnoreCase("note") ? freeName(name + "_", item) : name;
     }

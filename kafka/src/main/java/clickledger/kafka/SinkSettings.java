@@ -42,6 +42,8 @@ final class SinkSettings extends AbstractConfig {
     private static final String CA_FILE = PREFIX + "ca.file";
     private static final String KIND = PREFIX + "kind";
     private static final String FIELDS = PREFIX + "fields";
+    private static final String CURRENCY = PREFIX + "currency";
+    private static final String IGNORE = PREFIX + "ignore";
     private static final String TIMEOUT_MS = PREFIX + "timeout.ms";
     private static final String ALLOW_SKIPS = PREFIX + "allow.skipped.records";
     private static final String TOLERANCE = "errors.tolerance";
@@ -97,6 +99,13 @@ final class SinkSettings extends AbstractConfig {
                         "",
                         HIGH,
                         "Fields that the records name otherwise, as in click_id=id,ad_id=/ad/id.")
+                .define(CURRENCY, STRING, "", HIGH, "The currency of the costs, for clicks that have no currency.")
+                .define(
+                        IGNORE,
+                        LIST,
+                        "",
+                        HIGH,
+                        "Unknown fields of verdicts that change nothing. A verdict with any other but note is rejected.")
                 .define(
                         TIMEOUT_MS,
                         INT,
@@ -121,7 +130,10 @@ final class SinkSettings extends AbstractConfig {
             if (passes(URLS, settings::nodes, refuse)) {
                 passes(TOKEN, settings::client, refuse);
             }
-            passes(FIELDS, settings::mapping, refuse);
+            if (passes(FIELDS, settings::renaming, refuse)) {
+                passes(IGNORE, () -> settings.renaming().ignoring(settings.getList(IGNORE)), refuse);
+                passes(CURRENCY, () -> settings.renaming().stating(settings.getString(CURRENCY)), refuse);
+            }
         }
         for (String name : given.keySet()) {
             if (name.startsWith(PREFIX) && !values.containsKey(name)) {
@@ -197,8 +209,12 @@ final class SinkSettings extends AbstractConfig {
     }
 
     FieldMapping mapping() {
-        FieldMapping mapping = new FieldMapping(kind(), getList(FIELDS));
+        FieldMapping mapping = renaming().ignoring(getList(IGNORE)).stating(getString(CURRENCY));
         return keepsNulls(given) ? mapping.trustingDefaults() : mapping;
+    }
+
+    private FieldMapping renaming() {
+        return new FieldMapping(kind(), getList(FIELDS));
     }
 
     /** Converters and transforms put defaults in unless told not to. The worker's converter ignores the connector's settings. */

@@ -245,6 +245,8 @@ class ClickLedgerSinkTaskTest {
             value.converter | org.apache.kafka.connect.json.JsonConverter | a record that fails there is lost
             value.converter | com.example.StringConverter | a record that fails there is lost
             transforms | rename | a record that fails there is lost
+            clickledger.ignore | score | it is for verdicts
+            clickledger.currency | dollars | a code such as USD
             clickledger.url | x | no such setting
             errors.deadletterqueue.topic.name | ' ' | would drop bad records
             """)

@@ -186,6 +186,32 @@ class FieldMappingTest {
         assertThat(item(CLICKS, "{'site':'a','source':'TOP'}", "source=site")).isEqualTo("{'source':'a'}");
     }
 
+    @Test
+    void soIsOneOfAnyTypeAndBothOfOneName() {
+        assertThat(item(CLICKS, "{'ccy':978,'occurred':'x'}")).isEqualTo("{'ccy':978}");
+        assertThat(item(CLICKS, "{'cur':'USD','price':{'micros':5,'cur':'JPY'}}", "cost_micros=/price/micros"))
+                .isEqualTo("{'cost_micros':5,'cur':'USD','currency_cur':'JPY'}");
+    }
+
+    @Test
+    void aStatedCurrencyIsOnlyForClicksThatHaveNone() {
+        FieldMapping mapping = new FieldMapping(CLICKS, List.of("cost_micros=/price/micros")).stating("USD");
+        assertThat(item(mapping, "{'user_currency':'JPY'}")).isEqualTo("{'currency':'USD'}");
+        assertThat(item(mapping, "{'currency':'JPY'}")).isEqualTo("{'currency':'JPY'}");
+        assertThat(item(mapping, "{'currency':392}")).isEqualTo("{'currency':392}");
+        assertThatThrownBy(() -> item(mapping, "{'currency':'','price':{'currency':'JPY'}}"))
+                .hasMessageContaining("takes that from /currency");
+    }
+
+    @Test
+    void aVerdictsIgnoredFieldsStayBehind() {
+        FieldMapping mapping = new FieldMapping(VERDICTS, List.of("click_id=/data/id"))
+                .ignoring(List.of("score", "device_id", "a?b", "status_"));
+        String record = "{'score':1,'Device ID':2,'a,b':3,'status':'ok','data':{'id':'c','score':4,'status':'x'}}";
+        assertThat(item(mapping, record)).isEqualTo("{'click_id':'c','status':'ok'}");
+        assertThatThrownBy(() -> mapping.ignoring(List.of("advertiser_id"))).hasMessageContaining("always read");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"2.00", "9007199254740993"})
     void aDecimalKeepsItsDigits(String cost) {
@@ -200,7 +226,11 @@ class FieldMappingTest {
     }
 
     private static String item(Batch.Kind kind, Object value, String... renamings) {
+        return item(new FieldMapping(kind, List.of(renamings)), value);
+    }
+
+    private static String item(FieldMapping mapping, Object value) {
         Object given = value instanceof String text ? text.replace('\'', '"') : value;
-        return new String(new FieldMapping(kind, List.of(renamings)).toItem(given), UTF_8).replace('"', '\'');
+        return new String(mapping.toItem(given), UTF_8).replace('"', '\'');
     }
 }

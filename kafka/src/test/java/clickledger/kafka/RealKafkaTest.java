@@ -156,6 +156,7 @@ class RealKafkaTest {
         Map<String, String> sink = sink("verdicts", "fraud");
         sink.put("clickledger.kind", "verdicts");
         sink.put("clickledger.fields", "click_id=click");
+        sink.put("clickledger.ignore", "score");
         sink.put("value.converter", "org.apache.kafka.connect.json.JsonConverter");
         addDeadLetterTopic(sink);
         assertThat(configure(sink, 400)).contains("a record that fails there is lost");

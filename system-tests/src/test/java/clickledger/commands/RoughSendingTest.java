@@ -94,7 +94,7 @@ class RoughSendingTest {
 
         assertThat(imported.err())
                 .contains("euros.csv:2: currency_code is 'EUR'", "euros.csv:3: currency is 'EUR'")
-                .containsOnlyOnce("a column called currency");
+                .containsOnlyOnce("state it with --currency");
     }
 
     @Test

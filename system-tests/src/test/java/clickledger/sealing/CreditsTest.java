@@ -113,7 +113,7 @@ class CreditsTest {
     void anIdIsTakenForEverAndABadItemSpoilsNoOther() {
         Api.Answer answer = cluster.node(2)
                 .post(
-                        "/v1/credits",
+                        "/v1/credits?ignore=ticket_id",
                         List.of(
                                 credit("charge", 17, -2_002_000),
                                 credit("charge", 99, -2_002_000),

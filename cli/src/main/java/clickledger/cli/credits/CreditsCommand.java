@@ -6,6 +6,7 @@ import clickledger.cli.billing.QueryString;
 import clickledger.cli.billing.Wording;
 import clickledger.cli.files.CreditUpload;
 import clickledger.cli.files.FileOptions;
+import clickledger.cli.files.UnknownColumns;
 import clickledger.client.ClickLedgerClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,11 +52,16 @@ public final class CreditsCommand {
                             description = "The same for the reason that the advertiser sees.")
                     @Nullable
                     String publicReason,
+            @Option(names = UnknownColumns.OPTION, paramLabel = "NAMES", description = UnknownColumns.HELP) @Nullable
+                    List<String> ignored,
             @Mixin FileOptions options,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        new CreditUpload(new CreditUpload.Defaults(kind, reason, publicReason), apply)
+        new CreditUpload(
+                        new CreditUpload.Defaults(kind, reason, publicReason),
+                        ignored == null ? List.of() : ignored,
+                        apply)
                 .run(files, options, cluster, output);
     }
 

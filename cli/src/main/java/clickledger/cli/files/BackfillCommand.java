@@ -50,6 +50,9 @@ public final class BackfillCommand implements Callable<Integer> {
     private boolean apply;
 
     @Mixin
+    private CurrencyOption currency;
+
+    @Mixin
     private FileOptions options;
 
     @Mixin
@@ -86,6 +89,10 @@ public final class BackfillCommand implements Callable<Integer> {
         private BigInteger costMicros = BigInteger.ZERO;
         private BigInteger duplicateMicros = BigInteger.ZERO;
         private @Nullable ClickLedgerClient started;
+
+        Rows() {
+            super(currency.code());
+        }
 
         @Override
         public void start(ClickLedgerClient client, Output progress) {

@@ -1,7 +1,5 @@
 package clickledger.cli.files;
 
-import java.util.List;
-
 /** One value of a row, and how far its spelling can be trusted. */
 record Cell(String text, Form form) {
     enum Form {
@@ -13,19 +11,12 @@ record Cell(String text, Form form) {
         EXACT,
         /** A JSON object, array or boolean, which no field takes. */
         OTHER,
-        /** Of a column that is not read, but that the API may refuse. A row has it under the name that was written. */
+        /** Of a column that is not read, but may refuse its row. A row has it under the name that was written. */
         STRAY
     }
 
-    private static final String AND = ", ";
-
     /** For two stray columns with one name. */
     Cell and(Cell other) {
-        return equals(other) ? this : new Cell(text + AND + other.text, form);
-    }
-
-    /** What {@link #and} has joined. */
-    List<String> parts() {
-        return List.of(text.split(AND, -1));
+        return equals(other) ? this : new Cell(text + ", " + other.text, form);
     }
 }

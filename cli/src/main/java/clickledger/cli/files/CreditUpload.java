@@ -10,8 +10,7 @@ import clickledger.client.Credit;
 import clickledger.client.Outcome;
 import clickledger.core.io.Sha256;
 import clickledger.server.http.Values;
-import clickledger.server.ingest.StrayField;
-import clickledger.server.ingest.StrayValue;
+import clickledger.server.ingest.UnknownFields;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -25,7 +24,6 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +62,8 @@ public final class CreditUpload {
         }
     }
 
-    private static final Set<String> EXPORTED = Set.of("period", "billing_period", "author");
-
     private final Defaults defaults;
+    private final List<String> ignored;
     private final boolean apply;
     private final LongSet advertisers = new LongOpenHashSet();
     private final MessageDigest digest = Sha256.newDigest();
@@ -83,7 +80,8 @@ public final class CreditUpload {
     private BigInteger duplicateMicros = BigInteger.ZERO;
     private @Nullable Credit largest;
 
-    public CreditUpload(Defaults defaults, boolean apply) {
+    public CreditUpload(Defaults defaults, List<String> ignored, boolean apply) {
+        this.ignored = ignored;
         this.defaults = defaults;
         this.apply = apply;
     }
@@ -105,6 +103,16 @@ public final class CreditUpload {
         }
 
         @Override
+        public UnknownColumns unknownColumns() {
+            return new UnknownColumns(
+                    UnknownFields.Item.CREDIT,
+                    ignored,
+                    requiredColumns(),
+                    optionalColumns(),
+                    List.of("number", "received_at"));
+        }
+
+        @Override
         public void start(ClickLedgerClient client, Output output) {
             currency = Wording.currency(client);
         }
@@ -122,13 +130,13 @@ public final class CreditUpload {
             return new Credit(
                     row.newId("credit_id"),
                     row.wholeNumber("advertiser_id"),
-                    amountOf(row),
+                    row.signedNumber("amount_micros"),
                     kindOf(orDefault(row, "kind", defaults.kind())),
                     orDefault(row, "reason", defaults.reason()),
                     publicReason == null ? defaults.publicReason() : publicReason,
                     row.optionalWholeNumber("ad_id"),
                     row.optionalDay("service_period"),
-                    row.currency());
+                    row.optionalText("currency"));
         }
 
         @Override
@@ -244,31 +252,6 @@ public final class CreditUpload {
         if (!apply) {
             output.line("nothing was changed; add --apply to enter them");
         }
-    }
-
-    /**
-     * A column that the API would refuse is refused here, but for two kinds that are known to change nothing: a direction that
-     * agrees with the sign, and what an export adds. An export calls every entry a credit.
-     */
-    private static long amountOf(InputRow row) {
-        long amountMicros = row.signedNumber("amount_micros");
-        boolean isExported = row.cells().containsKey("number") && row.cells().containsKey("received_at");
-        for (String name : row.strays()) {
-            String word = row.text(name);
-            if (isExported && (EXPORTED.contains(name) || (name.equals("type") && word.equals("credit")))) {
-                continue;
-            }
-            boolean isContradicted = StrayField.isDirection(name)
-                    ? !StrayValue.of(name, word).agreesWith(amountMicros)
-                    : row.meaningsOf(name).anyMatch(meaning -> meaning.contradicts(amountMicros));
-            if (isContradicted) {
-                throw new BadRow(StrayValue.refusalOfCredit(name, word, amountMicros));
-            }
-            if (!StrayField.isDirection(name) && StrayField.spoilsCredit(name)) {
-                throw new BadRow(StrayField.refusalOfCredit(name));
-            }
-        }
-        return amountMicros;
     }
 
     private static String orDefault(InputRow row, String field, @Nullable String byDefault) {

@@ -11,7 +11,8 @@ import java.util.Map;
 /**
  * Where a CSV file has the fields that are read.
  *
- * @param strays the columns that {@link WantedFields#mayBeStray may be stray}
+ * @param unread the other columns, up to the last that has a name
+ * @param strays those of them that are {@link WantedFields#isStray stray}
  * @param namedWidth the number of columns up to the last column that has a name
  */
 record CsvHeader(
@@ -19,6 +20,7 @@ record CsvHeader(
         long line,
         List<String> names,
         Map<String, Integer> columns,
+        List<Integer> unread,
         List<Integer> strays,
         int namedWidth,
         boolean hasQuotes) {
@@ -26,11 +28,11 @@ record CsvHeader(
     static CsvHeader of(Line line, WantedFields fields) throws IOException {
         List<String> names = namesIn(line);
         Map<String, Integer> columns = new LinkedHashMap<>();
-        List<Integer> strays = new ArrayList<>();
+        List<Integer> unread = new ArrayList<>();
         for (int i = 0; i < names.size(); i++) {
             String field = fields.named(names.get(i));
-            if (field == null && fields.mayBeStray(names.get(i))) {
-                strays.add(i);
+            if (field == null && i < line.filledWidth()) {
+                unread.add(i);
             }
             Integer earlier = field == null ? null : columns.put(field, i);
             if (earlier != null) {
@@ -48,7 +50,10 @@ record CsvHeader(
                 line.number(),
                 names,
                 columns,
-                strays,
+                unread,
+                unread.stream()
+                        .filter(column -> fields.isStray(names.get(column)))
+                        .toList(),
                 line.filledWidth(),
                 !line.quoted().isEmpty());
     }
@@ -72,6 +77,15 @@ record CsvHeader(
 
     boolean isRepeatedBy(Line other) {
         return fits(other) && namesIn(other).subList(0, namedWidth).equals(names.subList(0, namedWidth));
+    }
+
+    boolean hasName(int column) {
+        return !CsvSplitter.isBlank(names.get(column));
+    }
+
+    /** A column with no name is called by its place. */
+    String nameOf(int column) {
+        return hasName(column) ? names.get(column) : "column_" + (column + 1);
     }
 
     int firstNamed() {

@@ -7,7 +7,7 @@ import clickledger.server.http.Values;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -26,6 +26,8 @@ final class CsvRows implements RowSource {
     /** How an export tells a spreadsheet to leave a value as text. */
     private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"\\z");
 
+    private static final Pattern JSON_START = Pattern.compile("\\s*(?:\\[\\s*)?(?:\\{\\s*\"|[\\[{]\\s*\\z)");
+
     private final CsvSplitter lines;
     private final WantedFields fields;
     private final FileOptions options;
@@ -40,6 +42,7 @@ final class CsvRows implements RowSource {
     private boolean mayBeInTitle;
 
     private boolean hasRemarkedOnDialect;
+    private boolean hasToldOfColumns;
 
     private CsvRows(BufferedReader text, WantedFields fields, FileOptions options, char separator, Line first)
             throws IOException {
@@ -81,10 +84,21 @@ final class CsvRows implements RowSource {
             }
             above.add(content);
         }
-        throw new IOException(
-                above.stream().allMatch(FileOptions::wasText)
-                        ? "it is not JSON, and has no CSV header with a " + fields.id.field() + " column"
-                        : "it " + FileOptions.NOT_TEXT);
+        throw new IOException(whyNoHeader(above, fields));
+    }
+
+    private static String whyNoHeader(List<String> lines, WantedFields fields) {
+        if (!lines.stream().allMatch(FileOptions::wasText)) {
+            return "it " + FileOptions.NOT_TEXT;
+        }
+        long blank = lines.stream().takeWhile(String::isBlank).count();
+        long beforeJson = lines.stream()
+                .takeWhile(line -> !JSON_START.matcher(line).lookingAt())
+                .count();
+        return beforeJson == lines.size()
+                ? "it is not JSON, and has no CSV header with a " + fields.id.field() + " column"
+                : "line " + (blank + 1) + " is not JSON; delete all before line " + (beforeJson + 1)
+                        + ", since JSON has no comments or titles";
     }
 
     /** Where an id is all that a row needs, the lines of a title would pass for rows. */
@@ -138,6 +152,8 @@ final class CsvRows implements RowSource {
     /** A line above the header is never sent. It is a title, or a row that a sort has put there. */
     private void passOver(Line line, Listener listener) {
         Map<String, Cell> cells = cells(line);
+        cells.values()
+                .removeIf(cell -> cell.form() == Cell.Form.STRAY && cell.text().isEmpty());
         long valid = validNumbers(cells);
         if (header.fits(line)
                 && cells.keySet().containsAll(fields.required)
@@ -154,6 +170,11 @@ final class CsvRows implements RowSource {
     }
 
     private void take(Line line, Listener listener) throws IOException {
+        if (line.metTheEnd() && !line.isEmpty() && listener.isUnfinished()) {
+            listener.badRow(
+                    line.number(), "it may be half written, since the file is still changing; send the file again");
+            return;
+        }
         refuseRivalHeader(line);
         boolean mentionsId = LaterHeaders.mentionsId(line, header);
         if (mentionsId && isHeader(line)) {
@@ -177,6 +198,7 @@ final class CsvRows implements RowSource {
 
     private void takeHeader(Line line) throws IOException {
         header = CsvHeader.of(line, fields);
+        hasToldOfColumns = false;
         shifts = new ShiftRule(header, separator);
         String doubt = options.padded ? null : shifts.doubtOfHeader();
         if (doubt != null) {
@@ -214,6 +236,10 @@ final class CsvRows implements RowSource {
     }
 
     private void hand(Line line, Listener listener) {
+        if (!hasToldOfColumns) {
+            hasToldOfColumns = true;
+            header.unread().stream().map(header::nameOf).forEach(listener::ignored);
+        }
         String problem = problem(line);
         int width = line.values().size();
         if (problem != null) {
@@ -228,6 +254,13 @@ final class CsvRows implements RowSource {
             if (remark != null) {
                 hasRemarkedOnDialect = true;
                 listener.note(line.number(), remark);
+            }
+            if (!line.hasLineEnd() && header.columns().containsValue(width - 1)) {
+                listener.note(
+                        line.number(),
+                        "this last line has no line end, and is taken to be whole; check its "
+                                + header.nameOf(width - 1) + ", "
+                                + Values.quote(line.values().getLast()) + ", if the file may have been cut");
             }
             listener.row(line.number(), cells(line), null);
         }
@@ -277,7 +310,7 @@ final class CsvRows implements RowSource {
     }
 
     private Map<String, Cell> cells(Line line) {
-        Map<String, Cell> cells = new HashMap<>();
+        Map<String, Cell> cells = new LinkedHashMap<>();
         header.columns().forEach((field, column) -> {
             Cell cell =
                     column < line.values().size() ? cell(field, line.values().get(column)) : null;
@@ -286,10 +319,11 @@ final class CsvRows implements RowSource {
             }
         });
         for (int column : header.strays()) {
-            String name = header.names().get(column);
+            String name = header.nameOf(column);
             Cell cell = column < line.values().size() ? cell(name, line.values().get(column)) : null;
-            if (cell != null && fields.isStray(name, cell.text())) {
-                cells.merge(name, new Cell(cell.text(), Cell.Form.STRAY), Cell::and);
+            // A spreadsheet's empty column has no name either, and says nothing.
+            if (cell != null || header.hasName(column)) {
+                cells.merge(name, new Cell(cell == null ? "" : cell.text(), Cell.Form.STRAY), Cell::and);
             }
         }
         return cells;

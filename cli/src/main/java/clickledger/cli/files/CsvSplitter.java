@@ -20,13 +20,16 @@ final class CsvSplitter {
      * @param text as it was written, without its line end
      * @param quoted the columns whose values were in quotes
      * @param problem why it can't be split, which leaves it no values
+     * @param metTheEnd whether the text's end had a say in how it was split, so that more text could make it another line
      */
     record Line(
             long number,
             String text,
             List<String> values,
             BitSet quoted,
-            @Nullable String problem) {
+            @Nullable String problem,
+            boolean metTheEnd,
+            boolean hasLineEnd) {
         /** The number of values, less the empty ones at the end. */
         int filledWidth() {
             int width = values.size();
@@ -118,7 +121,8 @@ final class CsvSplitter {
                 position++;
             }
         }
-        Line line = new Line(number, text.substring(start, position), values, quoted, problem);
+        boolean hasLineEnd = peek() != END;
+        Line line = new Line(number, text.substring(start, position), values, quoted, problem, hasEnded, hasLineEnd);
         afterCarriageReturn = read() == '\r';
         number += CsvGuard.hasLineBreak(line.text())
                 ? text.substring(start, position).lines().count()

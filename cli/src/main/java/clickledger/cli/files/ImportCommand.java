@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,6 +31,9 @@ public final class ImportCommand implements Callable<Integer> {
     private List<Path> files;
 
     @Mixin
+    private CurrencyOption currency;
+
+    @Mixin
     private FileOptions options;
 
     @Mixin
@@ -40,19 +44,25 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        new Upload<>(new Clicks(), options, output).run(files, cluster);
+        new Upload<>(new Clicks(currency.code()), options, output).run(files, cluster);
         return 0;
     }
 
     static class Clicks implements Upload.Kind<Click> {
+        private final @Nullable String statedCurrency;
+
+        Clicks(@Nullable String statedCurrency) {
+            this.statedCurrency = statedCurrency;
+        }
+
         @Override
         public List<String> requiredColumns() {
             return List.of("click_id", "advertiser_id", "ad_id", "event_time", "cost_micros");
         }
 
         @Override
-        public boolean judgesStrays() {
-            return false;
+        public @Nullable UnknownColumns unknownColumns() {
+            return null;
         }
 
         @Override
@@ -84,7 +94,19 @@ public final class ImportCommand implements Callable<Integer> {
                     row.time("event_time"),
                     row.wholeNumber("cost_micros"),
                     row.optionalText("source"),
-                    row.currency());
+                    currencyOf(row));
+        }
+
+        private @Nullable String currencyOf(InputRow row) {
+            String own = row.optionalText("currency");
+            return own != null ? own : statedCurrency != null ? statedCurrency : row.strayCurrency();
+        }
+
+        @Override
+        public @Nullable String currencyColumn(InputRow row) {
+            List<String> columns =
+                    statedCurrency != null || row.cells().containsKey("currency") ? List.of() : row.currencyColumns();
+            return columns.isEmpty() ? null : columns.getFirst();
         }
 
         @Override

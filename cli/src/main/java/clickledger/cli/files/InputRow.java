@@ -1,23 +1,23 @@
 package clickledger.cli.files;
 
-import static java.util.Objects.requireNonNull;
-
 import clickledger.server.http.Artifacts;
 import clickledger.server.http.Values;
-import clickledger.server.ingest.CurrencyNames;
-import clickledger.server.ingest.StrayValue;
+import clickledger.server.ingest.CostCurrency;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One row's values, read as people write them. What could mean two things is a {@link BadRow}, never a guess. */
 record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits) {
+    static final String HOW_TO_STATE_CURRENCY =
+            "; if the costs are in the cluster's currency, state it with --currency";
+
     private static final Pattern WHOLE = Pattern.compile("\\d+(?:[.,]0+)?");
     private static final Pattern GROUPED =
             Pattern.compile("[1-9]\\d{0,2}([,.'’\\h])\\d{3}(?:\\1\\d{3})*(?:(?!\\1)[.,]0+)?");
@@ -36,48 +36,31 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
         return cells.containsKey(field) ? text(field) : null;
     }
 
-    /** The names of its {@link Cell.Form#STRAY stray} values. */
-    List<String> strays() {
-        return cells.entrySet().stream()
-                .filter(cell -> cell.getValue().form() == Cell.Form.STRAY)
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-    }
-
-    /** Of a stray column, or of several with that name. */
-    Stream<StrayValue> meaningsOf(String name) {
-        return requireNonNull(cells.get(name)).parts().stream().map(text -> StrayValue.of(name, text));
-    }
-
-    /** A row that has no {@code currency} may name one in another column. The cluster then judges that. */
+    /** Of a click with no {@code currency}: the one that its other columns name, which the cluster then judges. */
     @Nullable
-    String currency() {
-        if (cells.containsKey("currency")) {
-            return text("currency");
+    String strayCurrency() {
+        String agreed = null;
+        for (String name : currencyColumns()) {
+            String code = CostCurrency.codeOf(text(name));
+            if (code == null || (agreed != null && !agreed.equals(code))) {
+                throw new BadRow(name + " is " + Values.quote(text(name)) + ", which "
+                        + (code == null ? "is no currency's code" : "is not " + agreed + " as in another column")
+                        + HOW_TO_STATE_CURRENCY);
+            }
+            agreed = code;
         }
-        List<String> codes = strays().stream()
-                .flatMap(name -> requireNonNull(cells.get(name)).parts().stream()
-                        .filter(text -> StrayValue.of(name, text) == StrayValue.CURRENCY))
-                .map(text -> requireNonNull(CurrencyNames.codeOf(text)))
-                .distinct()
-                .toList();
-        if (codes.size() > 1) {
-            throw new BadRow("it names the currencies " + String.join(" and ", codes)
-                    + "; give the one that counts as currency");
-        }
-        return codes.isEmpty() ? null : codes.getFirst();
+        return agreed;
     }
 
-    /** The column that {@link #currency} is taken from, if that has another name. */
-    @Nullable
-    String strayCurrencyColumn() {
-        return cells.containsKey("currency")
-                ? null
-                : strays().stream()
-                        .filter(name -> meaningsOf(name).anyMatch(StrayValue.CURRENCY::equals))
-                        .findFirst()
-                        .orElse(null);
+    /** The strays that have a value, and may hold a currency. */
+    List<String> currencyColumns() {
+        List<String> names = new ArrayList<>();
+        cells.forEach((name, cell) -> {
+            if (cell.form() == Cell.Form.STRAY && !cell.text().isBlank() && CostCurrency.mayBeIn(name)) {
+                names.add(name);
+            }
+        });
+        return names;
     }
 
     String text(String field) {

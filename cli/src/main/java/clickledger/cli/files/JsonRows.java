@@ -1,10 +1,12 @@
 package clickledger.cli.files;
 
+import clickledger.server.http.Json;
 import clickledger.server.http.Values;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,11 +126,12 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         }
         boolean listed = isListed(row) || isExportedCredit(row);
         Map<String, String> names = new HashMap<>();
-        Map<String, Cell> cells = new HashMap<>();
+        Map<String, Cell> cells = new LinkedHashMap<>();
         for (Property property : row) {
             String field = fields.named(property.name);
             if (field == null || (!field.equals(property.name) && has(row, field))) {
-                if (property.value != null && fields.isStray(property.name, property.value.text())) {
+                listener.ignored(property.name);
+                if (property.value != null && fields.isStray(property.name)) {
                     cells.merge(property.name, new Cell(property.value.text(), Cell.Form.STRAY), Cell::and);
                 }
                 continue;
@@ -170,6 +173,6 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
     }
 
     private static String describe(JacksonException failure) {
-        return failure instanceof UnexpectedEndOfInputException ? "it ends early" : failure.getOriginalMessage();
+        return failure instanceof UnexpectedEndOfInputException ? "it ends early" : Json.syntaxError(failure);
     }
 }

@@ -10,6 +10,7 @@ import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
 import clickledger.core.model.RuleVerdictIds;
+import clickledger.server.ingest.UnknownFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -55,6 +56,11 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     @Override
     public List<String> optionalColumns() {
         return VerdictFiles.OPTIONAL_COLUMNS;
+    }
+
+    @Override
+    public UnknownColumns unknownColumns() {
+        return files.unknownColumns(UnknownFields.Item.RETRACTION);
     }
 
     @Override

@@ -10,7 +10,7 @@ interface RowSource {
         /**
          * Takes a row that could be split into values.
          *
-         * @param cells by the names of the {@link WantedFields}; an empty or null value is left out, unless it is the action
+         * @param cells by the names of the {@link WantedFields}; a null value is left out, and so is an empty one, unless it is the action or a stray
          * @param flaw what is wrong with the row even if each of its values is good
          */
         void row(long line, Map<String, Cell> cells, @Nullable String flaw);
@@ -19,6 +19,14 @@ interface RowSource {
 
         /** Takes what is to be said of a line that is no row. */
         void note(long line, String remark);
+
+        /** Hears of a column that is not read, before the first row that has it, and perhaps again. */
+        default void ignored(String column) {}
+
+        /** Whether more may yet be added to the text, which has ended within a line. It may wait to see. */
+        default boolean isUnfinished() {
+            return false;
+        }
     }
 
     /** Fails only if the rest of the file can't be read. */

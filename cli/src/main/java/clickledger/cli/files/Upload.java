@@ -7,15 +7,19 @@ import clickledger.client.Outcome;
 import clickledger.core.replica.Refusal;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -29,10 +33,9 @@ final class Upload<T> {
 
         List<String> optionalColumns();
 
-        /** Whether the API looks at the fields that such an item doesn't have, so that {@link #item} must too. */
-        default boolean judgesStrays() {
-            return true;
-        }
+        /** Null if a row may have any other columns. */
+        @Nullable
+        UnknownColumns unknownColumns();
 
         /** Called before the first row, unless this is a dry run. A wrong address or token then fails once, and not for each row. */
         default void start(ClickLedgerClient client, Output output) throws IOException {
@@ -40,6 +43,11 @@ final class Upload<T> {
         }
 
         T item(InputRow row, Path file);
+
+        /** The column that the row's currency is taken from, if that has another name. */
+        default @Nullable String currencyColumn(InputRow row) {
+            return null;
+        }
 
         /** Whether the line is an export's control total, and so no row. */
         default boolean isTotal(InputRow row) {
@@ -109,14 +117,14 @@ final class Upload<T> {
         String inItsOwnTerms(String problem) {
             return currencyColumn == null || !problem.startsWith("currency is ")
                     ? problem
-                    : currencyColumn + problem.substring("currency".length())
-                            + "; if the amount is already converted, say so in a column called currency";
+                    : currencyColumn + problem.substring("currency".length()) + InputRow.HOW_TO_STATE_CURRENCY;
         }
     }
 
     private record LeftOut(long firstLine, long rows) {}
 
     private static final int MAX_UNSETTLED = 50_000;
+    private static final int MAX_REFUSED_NAMES = 1000;
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final CompletableFuture<Outcome> UNSENT =
@@ -124,6 +132,7 @@ final class Upload<T> {
 
     private final Kind<T> kind;
     private final FileOptions options;
+    private final @Nullable UnknownColumns unknown;
     private final Times times;
     private final Output output;
     private final Deque<Sent<T>> unsettled = new ArrayDeque<>();
@@ -141,12 +150,14 @@ final class Upload<T> {
     Upload(Kind<T> kind, FileOptions options, Output output) {
         this.kind = kind;
         this.options = options;
+        this.unknown = kind.unknownColumns();
         this.times = new Times(options.timeFormat, options.zone);
         this.output = output;
     }
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
     void run(List<Path> files, ClusterOptions cluster) throws IOException {
+        Map<Path, Survey> surveys = unknown == null ? Map.of() : survey(files);
         try (ClickLedgerClient client = options.isDryRun()
                 ? null
                 : cluster.client().strictOrder().hedging(false).open()) {
@@ -154,7 +165,7 @@ final class Upload<T> {
                 kind.start(client, output);
             }
             for (Path file : files) {
-                send(file, client);
+                send(file, surveys.get(file), client);
             }
             if (client != null) {
                 kind.conclude(client, summary(), output);
@@ -172,51 +183,129 @@ final class Upload<T> {
         }
     }
 
-    private void send(Path file, @Nullable ClickLedgerClient client) throws IOException {
+    /** Refuses all the files if any has an unknown column. */
+    private Map<Path, Survey> survey(List<Path> files) throws IOException {
+        Map<Path, Survey> surveys = new HashMap<>();
+        Set<String> names = new LinkedHashSet<>();
+        Set<String> refused = new LinkedHashSet<>();
+        for (Path file : files) {
+            surveys.put(file, Survey.of(file, wantedFields(), options, cells -> {
+                List<String> ofRow = unknownColumnsOf(new InputRow(cells, times, false));
+                if (!ofRow.isEmpty()) {
+                    refused.add(file.toString());
+                    ofRow.stream()
+                            .takeWhile(_ -> names.size() < MAX_REFUSED_NAMES)
+                            .forEach(names::add);
+                }
+            }));
+        }
+        if (!names.isEmpty()) {
+            throw new IOException(
+                    String.join(", ", refused) + ": nothing was sent, since " + UnknownColumns.refusal(names));
+        }
+        return surveys;
+    }
+
+    private List<String> unknownColumnsOf(InputRow row) {
+        return unknown == null || kind.isTotal(row) ? List.of() : unknown.of(row);
+    }
+
+    private WantedFields wantedFields() {
+        WantedFields fields = new WantedFields(kind.requiredColumns(), kind.optionalColumns());
+        return unknown == null ? fields : fields.withStrays();
+    }
+
+    private void send(Path file, @Nullable Survey survey, @Nullable ClickLedgerClient client) throws IOException {
+        FileWatch watch = new FileWatch(file, !options.isDryRun());
         try (BufferedReader text = options.open(file)) {
-            WantedFields fields = new WantedFields(kind.requiredColumns(), kind.optionalColumns());
-            RowSource source = options.rows(file, text, kind.judgesStrays() ? fields.withStrays() : fields);
-            JsonActions actions = source instanceof JsonRows && fields.named(WantedFields.ACTION) != null
-                    ? JsonActions.of(file, fields, options)
-                    : null;
-            source.read(new RowSource.Listener() {
-                @Override
-                public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
-                    try {
-                        InputRow row = new InputRow(
-                                actions == null ? cells : actions.complete(cells), times, source.commaGroupsDigits());
-                        if (kind.isTotal(row)) {
-                            return;
-                        }
-                        T item = kind.item(row, file);
-                        if (flaw != null) {
-                            throw new BadRow(flaw);
-                        }
-                        add(new Sent<>(file, line, item, row.strayCurrencyColumn(), submit(client, line, item)));
-                    } catch (BadRow | IllegalArgumentException bad) {
-                        badRow(line, String.valueOf(bad.getMessage()));
-                    }
-                }
-
-                @Override
-                public void badRow(long line, String problem) {
-                    Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-                    add(new Sent<>(file, line, null, null, CompletableFuture.completedFuture(rejected)));
-                }
-
-                @Override
-                public void note(long line, String remark) {
-                    tell(file, line, remark);
-                }
-            });
-        } catch (IOException e) {
+            RowSource source = options.rows(file, text, wantedFields());
+            source.read(new Sending(file, source, source instanceof JsonRows ? survey : null, watch, client));
+        } catch (IOException | UncheckedIOException e) {
             settle(0);
-            throw e instanceof FileSystemException ? e : new IOException(file + ": " + e.getMessage(), e);
+            if (e instanceof FileSystemException named) {
+                throw named;
+            }
+            throw new IOException(file + ": " + e.getMessage(), e);
         }
         settle(0);
         leftOut.forEach((why, left) -> output.progress(
                 "%s: %,d rows were not sent, the first on line %d: %s", file, left.rows, left.firstLine, why));
         leftOut.clear();
+    }
+
+    /** Takes the rows of one file. */
+    private final class Sending implements RowSource.Listener {
+        private final Path file;
+        private final RowSource source;
+        private final @Nullable Survey actions;
+        private final FileWatch watch;
+        private final @Nullable ClickLedgerClient client;
+        private final IgnoredColumns ignored = new IgnoredColumns();
+
+        Sending(
+                Path file,
+                RowSource source,
+                @Nullable Survey actions,
+                FileWatch watch,
+                @Nullable ClickLedgerClient client) {
+            this.file = file;
+            this.source = source;
+            this.actions = actions;
+            this.watch = watch;
+            this.client = client;
+        }
+
+        @Override
+        public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
+            InputRow row =
+                    new InputRow(actions == null ? cells : actions.complete(cells), times, source.commaGroupsDigits());
+            if (kind.isTotal(row)) {
+                return;
+            }
+            // A pipe has had no survey, and a file may have grown since.
+            List<String> names = unknownColumnsOf(row);
+            if (!names.isEmpty()) {
+                String why = "nothing from line " + line + " on was sent, since " + UnknownColumns.refusal(names);
+                throw new UncheckedIOException(why, new IOException(why));
+            }
+            if (unknown != null) {
+                unknown.idleMarksOf(row).forEach(ignored::add);
+            }
+            String remark = ignored.takeRemark();
+            if (remark != null) {
+                output.progress("%s: %s", file, remark);
+            }
+            try {
+                T item = kind.item(row, file);
+                if (flaw != null) {
+                    throw new BadRow(flaw);
+                }
+                add(new Sent<>(file, line, item, kind.currencyColumn(row), submit(client, line, item)));
+            } catch (BadRow | IllegalArgumentException bad) {
+                badRow(line, String.valueOf(bad.getMessage()));
+            }
+        }
+
+        @Override
+        public void badRow(long line, String problem) {
+            Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
+            add(new Sent<>(file, line, null, null, CompletableFuture.completedFuture(rejected)));
+        }
+
+        @Override
+        public void note(long line, String remark) {
+            tell(file, line, remark);
+        }
+
+        @Override
+        public void ignored(String column) {
+            ignored.add(column);
+        }
+
+        @Override
+        public boolean isUnfinished() {
+            return watch.isChanging();
+        }
     }
 
     private CompletableFuture<Outcome> submit(@Nullable ClickLedgerClient client, long line, T item) {

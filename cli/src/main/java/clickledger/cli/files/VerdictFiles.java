@@ -5,10 +5,8 @@ import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
 import clickledger.core.model.ClickIds;
-import clickledger.server.http.ColumnNames;
 import clickledger.server.http.Values;
-import clickledger.server.ingest.StrayField;
-import clickledger.server.ingest.StrayValue;
+import clickledger.server.ingest.UnknownFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,9 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Files of verdicts, to send or to retract. A plain list of click ids is enough; the rest has defaults. */
@@ -26,9 +21,6 @@ public final class VerdictFiles {
     static final List<String> REQUIRED_COLUMNS = List.of("click_id");
     static final List<String> OPTIONAL_COLUMNS = List.of(
             "verdict_id", "action", "reason", "public_reason", "event_time", "advertiser_id", "received_at", "status");
-
-    /** The {@link ColumnNames#key keys} of what else a file of clicks, a listing or a revision's causes say of a click. */
-    private static final Set<String> OF_A_CLICK = Set.of("adid", "costmicros", "costdelta", "currency", "source");
 
     /**
      * For rows that give none of their own.
@@ -49,9 +41,11 @@ public final class VerdictFiles {
 
     private final List<Path> files;
     private final Defaults defaults;
+    private final List<String> ignored;
     private final Map<Path, VerdictIds> ids = new HashMap<>();
 
-    public VerdictFiles(List<Path> files, Defaults defaults) {
+    public VerdictFiles(List<Path> files, Defaults defaults, List<String> ignored) {
+        this.ignored = ignored;
         this.files = files;
         this.defaults = defaults;
     }
@@ -109,7 +103,6 @@ public final class VerdictFiles {
         String ownId = row.optionalText("verdict_id");
         String reason = row.optionalText("reason");
         String publicReason = row.optionalText("public_reason");
-        refuseStrays(row, action);
         Verdict verdict = new Verdict(
                 ownId != null ? ownId : idsOf(file).of(advertiserId, eventTime),
                 clickId,
@@ -121,27 +114,8 @@ public final class VerdictFiles {
         return new VerdictRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
     }
 
-    /** As the API does. But a row that is a copy of its click has the click's fields, which then neither narrow nor price the void. */
-    private static void refuseStrays(InputRow row, Verdict.Action action) {
-        // That column is read only to spot a listing's duplicates, so its other values are a stray's.
-        List<String> names = Stream.concat(
-                        row.strays().stream(), Stream.of("status").filter(row.cells()::containsKey))
-                .toList();
-        boolean copiesClick = row.cells().containsKey("event_time")
-                && (row.cells().containsKey("received_at")
-                        || names.stream().map(ColumnNames::key).anyMatch("adid"::equals));
-        Set<StrayValue> said = names.stream().flatMap(row::meaningsOf).collect(Collectors.toSet());
-        for (String name : names) {
-            StrayField stray =
-                    copiesClick && OF_A_CLICK.contains(ColumnNames.key(name)) ? StrayField.NOTE : StrayField.of(name);
-            if (stray.spoilsVerdict(row.cells()::containsKey)) {
-                throw new BadRow(stray.refusal(name));
-            }
-            if (action == Verdict.Action.VOID
-                    && row.meaningsOf(name).anyMatch(meaning -> meaning.contradictsAVoid(said))) {
-                throw new BadRow(StrayValue.refusalOfVoid(name, row.text(name)));
-            }
-        }
+    UnknownColumns unknownColumns(UnknownFields.Item item) {
+        return new UnknownColumns(item, ignored, REQUIRED_COLUMNS, OPTIONAL_COLUMNS, List.of("received_at", "status"));
     }
 
     private VerdictIds idsOf(Path file) {
@@ -149,7 +123,7 @@ public final class VerdictFiles {
         return ids.computeIfAbsent(file, _ -> stem == null ? VerdictIds.ofFile(file) : VerdictIds.named(stem));
     }
 
-    private static boolean isListedDuplicate(InputRow row) {
+    static boolean isListedDuplicate(InputRow row) {
         Cell status = row.cells().get("status");
         return status != null
                 && status.text().equals("duplicate")

@@ -5,6 +5,7 @@ import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Verdict;
+import clickledger.server.ingest.UnknownFields;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.file.Path;
@@ -39,6 +40,11 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
     @Override
     public List<String> optionalColumns() {
         return VerdictFiles.OPTIONAL_COLUMNS;
+    }
+
+    @Override
+    public UnknownColumns unknownColumns() {
+        return files.unknownColumns(UnknownFields.Item.VOID);
     }
 
     @Override

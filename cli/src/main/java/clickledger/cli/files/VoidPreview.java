@@ -73,6 +73,11 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
     }
 
     @Override
+    public UnknownColumns unknownColumns() {
+        return sending.unknownColumns();
+    }
+
+    @Override
     public void start(ClickLedgerClient client, Output output) throws IOException {
         JsonNode status = client.get("/v1/status");
         if (!status.hasNonNull("now")) {

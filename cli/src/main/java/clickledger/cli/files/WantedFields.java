@@ -1,8 +1,7 @@
 package clickledger.cli.files;
 
 import clickledger.server.http.ColumnNames;
-import clickledger.server.ingest.StrayField;
-import clickledger.server.ingest.StrayValue;
+import clickledger.server.ingest.CostCurrency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ final class WantedFields {
     /** Every row of JSON has its names again. */
     private final Map<String, String> keysByName = new HashMap<>();
 
-    private final Map<String, Boolean> strayByName = new HashMap<>();
     private boolean keepsStrays;
 
     /** The first that is required is the id. */
@@ -34,28 +32,15 @@ final class WantedFields {
         Stream.concat(required.stream(), optional.stream()).forEach(field -> byKey.put(ColumnNames.key(field), field));
     }
 
-    /** Has the rows hold all {@link Cell.Form#STRAY stray} values that the API may refuse, and not only a cost's currency. */
+    /** Has the rows hold all columns that are not read, as {@link Cell.Form#STRAY strays}, and not only those that may be a cost's currency. */
     WantedFields withStrays() {
         keepsStrays = true;
         return this;
     }
 
-    /** Whether a column that is not read can have a stray value. */
-    boolean mayBeStray(String name) {
-        return keepsStrays || isStrayByName(name);
-    }
-
     /** Asked of a column or property that is not read. */
-    boolean isStray(String name, String text) {
-        return isStrayByName(name) || (keepsStrays && StrayValue.of(name, text) != StrayValue.NOTE);
-    }
-
-    private boolean isStrayByName(String name) {
-        if (strayByName.size() == MAX_REMEMBERED_NAMES) {
-            strayByName.clear();
-        }
-        return strayByName.computeIfAbsent(
-                name, keepsStrays ? StrayField::spoilsCredit : StrayValue::namesCostsCurrency);
+    boolean isStray(String name) {
+        return keepsStrays || CostCurrency.mayBeIn(name);
     }
 
     /** The field that a column or property of this name holds. */

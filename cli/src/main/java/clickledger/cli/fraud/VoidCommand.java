@@ -4,6 +4,7 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.billing.Wording;
 import clickledger.cli.files.FileOptions;
+import clickledger.cli.files.UnknownColumns;
 import clickledger.cli.files.VerdictFiles;
 import clickledger.cli.files.VerdictFiles.OtherVoids;
 import clickledger.client.ClickLedgerClient;
@@ -54,6 +55,9 @@ public final class VoidCommand implements Callable<Integer> {
             paramLabel = "ID",
             description = "The stem of the ids of rows that give none (default: made from the file's path).")
     private @Nullable String verdictId;
+
+    @Option(names = UnknownColumns.OPTION, paramLabel = "NAMES", description = UnknownColumns.HELP)
+    private List<String> ignored = List.of();
 
     @Option(
             names = "--retract",
@@ -123,9 +127,9 @@ public final class VoidCommand implements Callable<Integer> {
         }
         if (terms == null) {
             byFiles();
-        } else if (retract || verdictId != null) {
+        } else if (retract || verdictId != null || !ignored.isEmpty()) {
             throw new IllegalArgumentException(
-                    "--retract and --verdict-id are for files; see clickledger rules retract");
+                    "--retract, --verdict-id and --ignore are for files; see clickledger rules retract");
         } else {
             refuseFileOptions();
             byRule(terms);
@@ -134,7 +138,8 @@ public final class VoidCommand implements Callable<Integer> {
     }
 
     private void byFiles() throws IOException {
-        VerdictFiles verdicts = new VerdictFiles(files, new VerdictFiles.Defaults(verdictId, reason, publicReason));
+        VerdictFiles verdicts =
+                new VerdictFiles(files, new VerdictFiles.Defaults(verdictId, reason, publicReason), ignored);
         if (retract) {
             OtherVoids others = all ? OtherVoids.WITHDRAW : leaveOthers ? OtherVoids.LEAVE : OtherVoids.REPORT;
             verdicts.retract(others, fileOptions, cluster, output);

@@ -298,6 +298,6 @@ class CsvPropertiesTest {
                     field, printed.hasNonNull(field) ? printed.get(field).asString() : ""));
             clicks.add(click);
         }
-        return new Result(exitCode, clicks, err.toString());
+        return new Result(exitCode, clicks, err.toString().replaceAll(".*rows.txt: ignoring .*\\R", ""));
     }
 }

@@ -107,7 +107,7 @@ class FileReadingTest {
                 "Total,57"
             })
     void aTitleThatIsUnlikeTheRowsBelowIsNamedAndFailsNothing(String title) throws IOException {
-        String rows = "\n\nclick_id,event_time,advertiser_id\n3f2b8c1e-7a4d-4e0b-9c55-1d2e3f4a5b6c,,\nc1,,";
+        String rows = "\n\nclick_id,event_time,advertiser_id\n3f2b8c1e-7a4d-4e0b-9c55-1d2e3f4a5b6c,,\nc1,,\n";
 
         assertThat(run("void", title + rows, UTF_8)).as(err.toString()).isZero();
 
@@ -164,7 +164,7 @@ class FileReadingTest {
             """)
     void aRowAboveTheHeaderIsBadAndATitleIsNot(String command, String header, String row, String title)
             throws IOException {
-        assertThat(run(command, String.join("\n", title, row, header, row), UTF_8))
+        assertThat(run(command, String.join("\n", title, row, header, row, ""), UTF_8))
                 .isOne();
         assertThat(err.toString().lines().filter(line -> !line.matches(".*rows.txt:1: .* was taken for a title.*")))
                 .hasSize(2)
@@ -551,7 +551,7 @@ class FileReadingTest {
         "SS,        45,        12:00:03.450Z"
     })
     void noPatternLosesAFractionOfASecond(String letters, String digits, String result) throws IOException {
-        String rows = "click_id,event_time\na,2027-01-05 12:00:03." + digits;
+        String rows = "click_id,event_time\na,2027-01-05 12:00:03." + digits + "\n";
         run("void", rows, UTF_8, "--time-format", "uuuu-MM-dd HH:mm:ss." + letters, "--zone", "UTC");
         assertThat(out.toString() + err).contains(result).hasLineCount(1);
     }
@@ -623,7 +623,7 @@ class FileReadingTest {
                 "click_id,copy_of\na,b\ne,\"f\ncopy_of,click_id\ng,h\"\nc,d"
             })
     void noRowBelowADoubtfulHeaderIsRead(String rows) throws IOException {
-        assertThat(run("void", rows, UTF_8)).isOne();
+        assertThat(run("void", rows, UTF_8, "--ignore=copy_of")).isOne();
         assertThat(printed("click_id")).containsExactly("a");
         assertThat(err.toString()).contains("line 3 may be a header");
     }
@@ -668,7 +668,9 @@ class FileReadingTest {
                 c,bot,'click_id,
                 d,bot,click_id,17
                 """;
-        assertThat(run("void", rows, UTF_8)).as(err.toString()).isZero();
+        assertThat(run("void", rows, UTF_8, "--ignore=job_id"))
+                .as(err.toString())
+                .isZero();
         assertThat(printed("click_id")).containsExactly("a", "b", "c", "d");
     }
 
@@ -681,7 +683,7 @@ class FileReadingTest {
                 "click_id,raw\na,\"{\n\"\"click_id\"\": 1,\n\"\"ad\"\": 2}\"\nb,x"
             })
     void aRowThatCanBeNoHeaderEndsNoFile(String rows) throws IOException {
-        run("void", rows, UTF_8);
+        run("void", rows, UTF_8, "--ignore=job_id,raw");
         assertThat(printed("click_id")).as(err.toString()).endsWith("b");
     }
 
@@ -692,7 +694,8 @@ class FileReadingTest {
         assertThat(err.toString()).contains("line 2 may be a header", "apostrophe");
         assertThat(out).hasToString("");
 
-        assertThat(run("void", "click_id,job_id\na,'click_id\nb,x", UTF_8)).isZero();
+        assertThat(run("void", "click_id,job_id\na,'click_id\nb,x", UTF_8, "--ignore=job_id"))
+                .isZero();
         assertThat(printed("click_id")).containsExactly("a", "b");
     }
 
@@ -718,7 +721,7 @@ class FileReadingTest {
 
     @Test
     void aHeaderThatLooksLikeATitleMayComeAgain() throws IOException {
-        assertThat(run("void", "Vendor,Click ID\nx,a\nVendor,Click ID\nx,b", UTF_8))
+        assertThat(run("void", "Vendor,Click ID\nx,a\nVendor,Click ID\nx,b", UTF_8, "--ignore=vendor"))
                 .isZero();
         assertThat(printed("click_id")).containsExactly("a", "b");
     }
@@ -748,7 +751,8 @@ class FileReadingTest {
                 + "own,17,4211,1799150403000,1,pub-88,2027-01-05T12:00:04Z,click\n"
                 + "replayed,17,4211,1799150403000,1,pub-88,2027-01-05T12:00:04Z,duplicate\n";
         assertThat(run("void", listing, UTF_8)).isZero();
-        assertThat(run("void", "click_id,status\nflagged,duplicate\n", UTF_8)).isZero();
+        assertThat(run("void", "click_id,status\nflagged,duplicate\n", UTF_8, "--ignore=status"))
+                .isZero();
         assertThat(printed("click_id")).containsExactly("own", "flagged");
     }
 
@@ -897,7 +901,7 @@ class FileReadingTest {
             [uuuu-MM-dd][dd.MM.uuuu] HH:mm['m'] | 2027-01-05T12:01:00Z
             """)
     void refusesAPatternThatNamesAFieldTwice(String pattern, String result) throws IOException {
-        run("void", "click_id,event_time\na,2027-01-05 12:01", UTF_8, "--time-format", pattern, "--zone", "UTC");
+        run("void", "click_id,event_time\na,2027-01-05 12:01\n", UTF_8, "--time-format", pattern, "--zone", "UTC");
         assertThat(out.toString() + err).contains(result).hasLineCount(1);
     }
 

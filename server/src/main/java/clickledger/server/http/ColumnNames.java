@@ -1,12 +1,9 @@
 package clickledger.server.http;
 
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /** In a file, {@code Click ID}, {@code clickId} and {@code click_id} are one name. */
 public final class ColumnNames {
-    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
-
     private ColumnNames() {}
 
     /** Cheap enough to ask of every value. */
@@ -14,7 +11,21 @@ public final class ColumnNames {
         return (name.indexOf('k') >= 0 || name.indexOf('K') >= 0) && key(name).equals("clickid");
     }
 
+    /** Its letters and digits, in lower case. A request can have a million names, which is too many for a pattern. */
     public static String key(String name) {
-        return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+        String lower = name.toLowerCase(Locale.ROOT);
+        StringBuilder key = new StringBuilder(lower.length());
+        for (int at = 0; at < lower.length(); ) {
+            int character = lower.codePointAt(at);
+            if (Character.isLetterOrDigit(character) || isOtherNumber(Character.getType(character))) {
+                key.appendCodePoint(character);
+            }
+            at += Character.charCount(character);
+        }
+        return key.toString();
+    }
+
+    private static boolean isOtherNumber(int type) {
+        return type == Character.LETTER_NUMBER || type == Character.OTHER_NUMBER;
     }
 }

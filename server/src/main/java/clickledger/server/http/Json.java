@@ -35,6 +35,11 @@ public final class Json {
         return MAPPER.writeValueAsBytes(value);
     }
 
+    /** The parser's words, without its advice to programmers on how to make it lenient. */
+    public static String syntaxError(JacksonException failure) {
+        return failure.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized as one since).*", "");
+    }
+
     /** NDJSON: each value, and a line feed after it. */
     public static byte[] writeLines(List<?> values) {
         ByteArrayBuilder lines = new ByteArrayBuilder();
@@ -59,7 +64,7 @@ public final class Json {
                 return value;
             }
         } catch (StreamReadException e) {
-            throw Problem.invalid("the body is not valid JSON: " + e.getOriginalMessage());
+            throw Problem.invalid("the body is not valid JSON: " + syntaxError(e));
         } catch (JacksonException e) {
             if (!e.getPath().isEmpty()) {
                 throw Problem.invalid(pathOf(e) + " has the wrong type");

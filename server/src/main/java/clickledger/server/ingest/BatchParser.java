@@ -1,6 +1,7 @@
 package clickledger.server.ingest;
 
 import clickledger.server.http.Bytes;
+import clickledger.server.http.Json;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.Arrays;
@@ -169,16 +170,16 @@ final class BatchParser {
     /** A long string must be skipped, since the parser would refuse to read it. */
     private String shortTextOf(JsonParser json, int start) {
         if (json.currentToken() != JsonToken.VALUE_STRING) {
-            return json.currentToken().isScalarValue() ? json.getString() : "";
+            return json.currentToken().isScalarValue() ? json.getString() : ItemReader.UNREAD;
         }
         for (int at = start + 1;
-                at < Math.min(end, start + StrayValue.MAX_JSON_BYTES);
+                at < Math.min(end, start + ItemReader.MAX_UNKNOWN_BYTES);
                 at += body[at] == '\\' ? 2 : 1) {
             if (body[at] == '"') {
                 return json.getString();
             }
         }
-        return "";
+        return ItemReader.UNREAD;
     }
 
     private JsonParser open(int from, int to) {
@@ -195,7 +196,7 @@ final class BatchParser {
                     ? "it is nested more than " + MAX_DEPTH + " deep"
                     : "a name or a value is far too long";
         } else {
-            String message = failure.getOriginalMessage();
+            String message = Json.syntaxError(failure);
             cause = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
         }
         String field = outermostField(json.streamReadContext());

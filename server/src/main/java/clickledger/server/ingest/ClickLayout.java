@@ -58,7 +58,7 @@ record ClickLayout(
             int valueEnd = json.skipValue(valueStart);
             Value value = valueOf(json, field, valueStart, valueEnd);
             boolean standsIn =
-                    value == Value.IGNORED && !hasCurrency && StrayValue.namesCostsCurrency(json.plainTextAt(name + 1));
+                    value == Value.IGNORED && !hasCurrency && CostCurrency.mayBeIn(json.plainTextAt(name + 1));
             if (value != Value.NONE && !standsIn) {
                 int quote = value != Value.IGNORED && json.byteAt(valueStart) == '"' ? 1 : 0;
                 add(spans, fixedFrom, valueStart + quote, value, field);

@@ -69,7 +69,8 @@ public final class CreditGateway {
             @Nullable String publicReason,
             @Nullable Id adId,
             @Nullable LocalDate servicePeriod,
-            @Nullable String currency) {}
+            @Nullable String currency,
+            @Nullable String note) {}
 
     /** What sending would answer. The sums are of the items that would be accepted, and neither is negative. */
     record CreditPreview(@JsonUnwrapped WriteAnswer answer, BigInteger creditedMicros, BigInteger chargedMicros) {}
@@ -83,6 +84,7 @@ public final class CreditGateway {
                 Route.post("/v1/credits", "Credit or charge advertisers on their next invoice")
                         .audited()
                         .allow(Role.CREDITS)
+                        .query(DeclaredNames.PARAMETER)
                         .takesBatchesOf(CreditItem.class, MAX_BODY_BYTES, _ -> requireRoom())
                         .to(
                                 WriteAnswer.class,
@@ -92,6 +94,7 @@ public final class CreditGateway {
                                                 Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson()))),
                 Route.post("/v1/credits/preview", "What these credits would do. It changes nothing")
                         .allow(Role.CREDITS, Role.FINANCE)
+                        .query(DeclaredNames.PARAMETER)
                         .takesBatchesOf(CreditItem.class, MAX_BODY_BYTES, _ -> requireRoom())
                         .to(
                                 CreditPreview.class,
@@ -137,7 +140,8 @@ public final class CreditGateway {
         Sending(Call call, boolean preview, int bodyBytes) {
             this.call = call;
             this.preview = preview;
-            batch = new ParsedBatch<>(new CreditReader(node.spec().currency()), node.shardMap(), bodyBytes);
+            CreditReader reader = new CreditReader(node.spec().currency(), DeclaredNames.of(call, CreditReader.FIELDS));
+            batch = new ParsedBatch<>(reader, node.shardMap(), bodyBytes);
         }
 
         CompletableFuture<Sending> send() {

@@ -5,14 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import clickledger.core.credits.Credit;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads credits and charges. They all go to the control shard, so they share one key. */
 final class CreditReader extends ItemReader<CreditPart> {
-    private static final FieldNames FIELDS = new FieldNames(
+    static final FieldNames FIELDS = new FieldNames(
             List.of("credit_id", "advertiser_id", "amount_micros", "kind", "reason"),
             List.of("public_reason", "ad_id", "service_period", "currency"));
     private static final int CREDIT_ID = 0;
@@ -28,7 +26,7 @@ final class CreditReader extends ItemReader<CreditPart> {
 
     private final String currency;
     private final Text creditId = new Text();
-    private final JudgedNames<Boolean> spoils = new JudgedNames<>(StrayField::spoilsCredit);
+    private final UnknownFields unknown;
     private long advertiserId;
     private long amountMicros;
     private Credit.Kind kind = Credit.Kind.GOODWILL;
@@ -36,14 +34,10 @@ final class CreditReader extends ItemReader<CreditPart> {
     private String publicReason = "";
     private long adId;
     private int servicePeriod;
-    private boolean hasCurrency;
-    private @Nullable String stray;
 
-    /** The item's unknown fields, by what their values say. */
-    private final Map<StrayValue, Map.Entry<String, String>> said = new EnumMap<>(StrayValue.class);
-
-    CreditReader(String currency) {
+    CreditReader(String currency, DeclaredNames declared) {
         super(FIELDS);
+        unknown = new UnknownFields(declared);
         this.currency = currency;
     }
 
@@ -68,46 +62,25 @@ final class CreditReader extends ItemReader<CreditPart> {
                     throw Problem.invalid(name + " must be after 1970-01-01; leave it out if there is none");
                 }
             }
-            default -> hasCurrency = values.requireCurrency(name, json, currency);
+            default -> values.requireCurrency(name, json, currency);
         }
     }
 
     @Override
     void beginItem() {
         super.beginItem();
-        hasCurrency = false;
-        stray = null;
-        said.clear();
+        unknown.clear();
     }
 
     @Override
     void addUnknown(String name, String text) {
-        StrayValue meaning = StrayValue.of(name, text);
-        if (meaning != StrayValue.NOTE && !currency.equals(CurrencyNames.codeOf(text))) {
-            said.putIfAbsent(meaning, Map.entry(name, text));
-        }
-        if (stray == null && spoils.of(name)) {
-            stray = name;
-        }
+        unknown.addWithinLimit(name, text);
     }
 
     @Override
     @Nullable
     String faultOfWhole() {
-        if (stray != null) {
-            return StrayField.refusalOfCredit(stray);
-        }
-        for (var field : said.entrySet()) {
-            String name = field.getValue().getKey();
-            String text = field.getValue().getValue();
-            if (field.getKey().contradicts(amountMicros)) {
-                return StrayValue.refusalOfCredit(Values.quote(name), text, amountMicros);
-            }
-            if (field.getKey() == StrayValue.CURRENCY && !hasCurrency) {
-                return FieldReader.strayCurrency(name, text, currency);
-            }
-        }
-        return null;
+        return unknown.faultOf(UnknownFields.Item.CREDIT, FIELDS);
     }
 
     @Override

@@ -41,6 +41,10 @@ final class FieldNames {
         return names[field];
     }
 
+    List<String> all() {
+        return List.of(names);
+    }
+
     boolean isRequired(int field) {
         return field < required;
     }

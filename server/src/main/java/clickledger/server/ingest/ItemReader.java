@@ -13,6 +13,12 @@ import tools.jackson.core.sym.PropertyNameMatcher;
  * because what follows an item on its line can still spoil it. A field that is null counts as absent.
  */
 abstract class ItemReader<P extends ItemGroup> {
+    /** No rule reads a longer value of an unknown field. */
+    static final int MAX_UNKNOWN_BYTES = 256;
+
+    /** Stands for an unknown field's object, array or longer value. */
+    static final String UNREAD = "...";
+
     private final FieldNames names;
     private final FieldReader values = new FieldReader();
     private int seen;
@@ -53,7 +59,7 @@ abstract class ItemReader<P extends ItemGroup> {
         return true;
     }
 
-    /** @param text as {@link JsonValue#text}. It is empty for an object or an array, and may be for a long string */
+    /** @param text as {@link JsonValue#text}, or {@link #UNREAD} */
     abstract void addUnknown(String name, String text);
 
     final FieldNames names() {

@@ -9,10 +9,7 @@ import clickledger.core.model.Partitions;
 import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the verdicts of one author. */
@@ -23,7 +20,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
         RETRACT_IF_FOUND
     }
 
-    private static final FieldNames FIELDS = new FieldNames(
+    static final FieldNames FIELDS = new FieldNames(
             List.of("verdict_id", "click_id", "action"),
             List.of("reason", "event_time", "public_reason", "advertiser_id"));
     private static final int VERDICT_ID = 0;
@@ -37,13 +34,7 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private final String author;
     private final Text clickId = new Text();
 
-    private final JudgedNames<StrayField> kinds = new JudgedNames<>(StrayField::of);
-
-    /** The item's first unknown field of each kind. */
-    private final Map<StrayField, String> strays = new EnumMap<>(StrayField.class);
-
-    /** The item's unknown fields, by what their values say. */
-    private final Map<StrayValue, Map.Entry<String, String>> said = new EnumMap<>(StrayValue.class);
+    private final UnknownFields unknown;
 
     private String verdictId = "";
     private Action action = Action.VOID;
@@ -52,8 +43,9 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     private long eventTimeMs;
     private long advertiserId;
 
-    VerdictReader(String author) {
+    VerdictReader(String author, DeclaredNames declared) {
         super(FIELDS);
+        unknown = new UnknownFields(declared);
         this.author = author;
     }
 
@@ -78,42 +70,22 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     @Override
     void beginItem() {
         super.beginItem();
-        strays.clear();
-        said.clear();
+        unknown.clear();
     }
 
     @Override
     void addUnknown(String name, String text) {
-        StrayValue meaning = StrayValue.of(name, text);
-        if (meaning != StrayValue.NOTE) {
-            said.putIfAbsent(meaning, Map.entry(name, text));
-        }
-        strays.putIfAbsent(kinds.of(name), name);
-    }
-
-    private boolean hasOptional(String name) {
-        return IntStream.rangeClosed(REASON, ADVERTISER_ID)
-                .anyMatch(field -> has(field) && FIELDS.name(field).equals(name));
+        unknown.addWithinLimit(name, text);
     }
 
     @Override
     @Nullable
     String faultOfWhole() {
-        for (Map.Entry<StrayField, String> stray : strays.entrySet()) {
-            if (stray.getKey().spoilsVerdict(this::hasOptional)) {
-                return stray.getKey().refusal(stray.getValue());
-            }
-        }
         if (action != Action.VOID) {
-            return null;
+            return unknown.faultOf(UnknownFields.Item.RETRACTION, FIELDS);
         }
-        for (var field : said.entrySet()) {
-            if (field.getKey().contradictsAVoid(said.keySet())) {
-                return StrayValue.refusalOfVoid(
-                        field.getValue().getKey(), field.getValue().getValue());
-            }
-        }
-        return VerdictTexts.faultOfVoidId(verdictId);
+        String fault = unknown.faultOf(UnknownFields.Item.VOID, FIELDS);
+        return fault != null ? fault : VerdictTexts.faultOfVoidId(verdictId);
     }
 
     @Override

@@ -80,43 +80,8 @@ class RequestCheckTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "advertiserId",
-                "Advertiser ID",
-                "advertizer_id",
-                "account_id",
-                "ad_id",
-                "campaignId",
-                "source",
-                "eventTime",
-                "clicked_at",
-                "timestamp",
-                "cost_micros",
-                "refundAmount",
-                "expires_at",
-                "dry_run",
-                "test",
-                "is_test",
-                "simulate",
-                "sandbox",
-                "validate_only",
-                "live_mode",
-                "enabled",
-                "site_id",
-                "siteid",
-                "lineItemId",
-                "tenant_ids",
-                "model_site_id",
-                "weight",
-                "share",
-                "ratio",
-                "valid_through",
-                "duration_days",
-                "ends_at",
-                "publicReason"
-            })
-    void aVerdictWithAFieldThatMayNarrowOrPriceItIsRejectedAlone(String field) {
+    @ValueSource(strings = {"advertiserId", "Advertiser ID", "dry_run", "score"})
+    void aVerdictWithAnUnknownFieldIsRejectedAlone(String field) {
         Answer answer = client.post(
                 "/v1/verdicts",
                 "[" + voidWith("") + "," + voidWith(",\"" + field + "\": 4") + "," + voidWith("") + "]");
@@ -126,17 +91,17 @@ class RequestCheckTest {
         assertThat(cluster.verdicts).hasSize(2);
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            "score": 0.98, "model_version": 7, "detected_at": 1, "case_id": "a", "ip_address": "::1", "reason_code": 3
-            "details": {"cost_micros": 5, "ad_id": 7}
-            "cost_micros": null
-            "id": 1, "requestId": "a", "fraud_case_id": 2, "rule_ids": [3], "risk_factors": [], "session_duration": 4
-            "advertiser_name": "Acme", "advertiser_id": 4
-            "timestamp": 1, "event_time": "2027-01-05T12:00:00Z"
-            """)
-    void aVerdictMayCarryNotes(String fields) {
-        assertThat(client.post("/v1/verdicts", voidWith("," + fields)).status()).isEqualTo(200);
+    @Test
+    void aVerdictMayCarryWhatItsRequestDeclares() {
+        String verdict = voidWith(",\"score\": 0.98, \"Größe, ca.\": 7");
+
+        assertThat(client.post("/v1/verdicts?ignore=score", verdict).status()).isEqualTo(422);
+        assertThat(client.post("/v1/verdicts?ignore=score,action", verdict).detail())
+                .contains("action is always read");
+        assertThat(cluster.verdicts).isEmpty();
+        assertThat(client.post("/v1/verdicts?ignore=score,Gr%C3%B6%C3%9Fe?+ca.", verdict)
+                        .status())
+                .isEqualTo(200);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.credits.CreditRequests;
@@ -42,8 +43,19 @@ class CreditGatewayTest {
                 cluster.client().post("/v1/credits", CREDIT.replace("-5", "5, \"" + field + "\": \"charge\""));
 
         assertThat(answer.status()).isEqualTo(422);
-        assertThat(answer.json().at("/results/0/detail").asString()).contains(field, "negative for a charge");
+        assertThat(answer.json().at("/results/0/detail").asString()).endsWith("ignore=" + field);
         assertThat(cluster.asked(CreditRequests.Store.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/credits", "/v1/credits/preview"})
+    void aDeclaredFieldPasses(String path) {
+        String credit = CREDIT.replace("-5", "5, \"invoice_id\": 7");
+        cluster.on(CreditRequests.Store.class, (_, _) -> completedFuture(new CreditRequests.Outcomes(List.of())));
+
+        assertThat(cluster.client().post(path, credit).status()).isEqualTo(422);
+        assertThat(cluster.client().post(path + "?ignore=invoice_id", credit).status())
+                .isEqualTo(200);
     }
 
     @Test

@@ -91,6 +91,8 @@ class ItemScannerTest {
             "\"\":false",
             "\"sourc\":0");
 
+    private static final DeclaredNames DECLARED = DeclaredNames.of("agent,geo,click_id_old,?,sourc", List.of());
+
     private static final List<String> FORMS = """
             {"click_id":"%1$s","advertiser_id":%2$s,"ad_id":%3$s,"event_time":%4$s,"cost_micros":%6$s,"source":"%7$s"}
             {"event_time": "%5$s", "source": "%7$s", "cost_micros": %6$s, "ad_id": "%3$s", "advertiser_id": "%2$s", "click_id": "%1$s"}
@@ -282,7 +284,7 @@ class ItemScannerTest {
 
         ParsedBatch<?> newBatch() {
             return verdicts
-                    ? new ParsedBatch<>(new VerdictReader("test"), ShardMap.initial(3, 1), 0)
+                    ? new ParsedBatch<>(new VerdictReader("test", DECLARED), ShardMap.initial(3, 1), 0)
                     : new ParsedBatch<>(new ClickReader("USD", layouts), ShardMap.initial(3, 1), 0);
         }
 

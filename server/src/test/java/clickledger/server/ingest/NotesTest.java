@@ -1,80 +1,46 @@
 package clickledger.server.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.model.ShardMap;
-import clickledger.server.http.Bytes;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.stream.Collectors;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Judging a name allocates kilobytes, so that shows how often it is done. */
+/** A request can have a million unknown fields, and a network thread reads them. What it allocates shows its work. */
 class NotesTest {
     private static final int ITEMS = 2000;
     private static final int NOTES = 40;
-    private static final String VERDICT = """
-            "verdict_id": "v", "click_id": "c", "action": "void"\
-            """;
 
     @Test
-    void aVerdictsNotesAreNotJudgedAgainForEachItem() {
-        assertThat(bytesForEachNote(new VerdictReader("test"), VERDICT)).isLessThan(1000);
+    void aDeclaredFieldCostsLittle() {
+        DeclaredNames declared = DeclaredNames.of(notes(0).replaceAll("\"|: 1", ""), List.of());
+        assertThat(bytesForEachNote(declared, verdict(0).repeat(ITEMS), 0)).isLessThan(1000);
     }
 
     @Test
-    void norAreACredits() {
-        assertThat(bytesForEachNote(new CreditReader("USD"), """
-                "credit_id": "a", "advertiser_id": 17, "amount_micros": 5, "kind": "pricing", "reason": "why"\
-                """)).isLessThan(1000);
+    void soDoRefusedOnesWhoseNamesAllDiffer() {
+        String lines = IntStream.range(0, ITEMS).mapToObj(NotesTest::verdict).collect(joining());
+        assertThat(bytesForEachNote(DeclaredNames.NONE, lines, ITEMS)).isLessThan(1000);
     }
 
-    @Test
-    void aFieldIsJudgedAlikeAfterMoreNamesThanAreRemembered() {
-        String lines = IntStream.range(0, 2 * ITEMS)
-                .mapToObj(item -> "{" + VERDICT + ", \"" + (item % 2 == 0 ? "score" : "cost") + item + "\": 1}\n")
-                .collect(Collectors.joining());
-
-        assertThat(parse(new VerdictReader("test"), lines).invalid())
-                .hasSize(ITEMS)
-                .allMatch(result -> result.index() % 2 == 1);
-    }
-
-    /** A request can have a million. */
-    @Test
-    void notesWhoseNamesAllDifferCostNoMore() {
-        String lines = IntStream.range(0, ITEMS)
-                .mapToObj(item -> "{" + VERDICT + notes("feature_" + item) + "}\n")
-                .collect(Collectors.joining());
-
-        assertThat(bytesForEachNote(() -> parse(new VerdictReader("test"), lines)))
-                .as("the bytes for each of many different names")
-                .isLessThan(1000);
-    }
-
-    private static long bytesForEachNote(ItemReader<?> reader, String fields) {
-        String lines = ("{" + fields + notes("feature") + "}\n").repeat(ITEMS);
-        return bytesForEachNote(() -> assertThat(parse(reader, lines).invalid()).isEmpty());
-    }
-
-    private static long bytesForEachNote(Runnable parsing) {
+    private static long bytesForEachNote(DeclaredNames declared, String lines, int invalid) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        parsing.run();
+        assertThat(Faults.parse(new VerdictReader("test", declared), lines).invalid())
+                .hasSize(invalid);
         return (threads.getCurrentThreadAllocatedBytes() - before) / (ITEMS * NOTES);
     }
 
-    private static String notes(String prefix) {
-        return IntStream.range(0, NOTES)
-                .mapToObj(note -> ", \"" + prefix + "_" + note + "_score\": 1")
-                .collect(Collectors.joining());
+    private static String verdict(int item) {
+        return "{\"verdict_id\": \"v\", \"click_id\": \"c\", \"action\": \"void\", " + notes(item) + "}\n";
     }
 
-    private static ParsedBatch<?> parse(ItemReader<?> reader, String lines) {
-        ParsedBatch<?> batch = new ParsedBatch<>(reader, ShardMap.initial(1, 1), 0);
-        BatchParser.parse(Bytes.of(lines.getBytes(UTF_8)), BodyFormat.NDJSON, batch);
-        return batch;
+    private static String notes(int item) {
+        return IntStream.range(0, NOTES)
+                .mapToObj(note -> "\"feature_" + item + "_" + note + "_score\": 1")
+                .collect(joining(","));
     }
 }

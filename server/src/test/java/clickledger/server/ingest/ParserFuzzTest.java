@@ -75,7 +75,8 @@ class ParserFuzzTest {
                 """.getBytes(UTF_8);
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);
-            ParsedBatch<VerdictPart> batch = new ParsedBatch<>(new VerdictReader("test"), ShardMap.initial(3, 1), 0);
+            ParsedBatch<VerdictPart> batch =
+                    new ParsedBatch<>(new VerdictReader("test", DeclaredNames.NONE), ShardMap.initial(3, 1), 0);
             try {
                 BatchParser.parse(
                         Bytes.of(Mutator.damage(sound, random)),

@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The spellings that mean exactly one currency: its code, its whole English name, and a symbol of its own. */
-public final class CurrencyNames {
+/**
+ * The one rule for a click's other fields, in the API and in files. If the click has no {@code currency}, each field that
+ * {@link #mayBeIn may hold one} must be blank or {@link #codeOf name} the cluster's.
+ */
+public final class CostCurrency {
     /** Java gives each to one currency, but many use them. */
     private static final Set<String> SHARED_SYMBOLS = Set.of("$", "£", "¥");
 
@@ -33,15 +36,20 @@ public final class CurrencyNames {
         }
     }
 
-    private CurrencyNames() {}
+    private CostCurrency() {}
 
     private static void put(String spelling, String code) {
         CODES.merge(spelling.toLowerCase(Locale.ROOT), code, (known, other) -> known.equals(other) ? known : "");
     }
 
-    /** Null unless the text means exactly one. */
+    public static boolean mayBeIn(String fieldName) {
+        String name = fieldName.toLowerCase(Locale.ROOT);
+        return name.contains("currency") || name.contains("ccy") || name.equals("cur");
+    }
+
+    /** Null unless the text means exactly one currency: as its code, its whole English name, or a symbol of its own. */
     public static @Nullable String codeOf(String text) {
-        String code = CODES.getOrDefault(text.toLowerCase(Locale.ROOT), "");
+        String code = CODES.getOrDefault(text.strip().toLowerCase(Locale.ROOT), "");
         return code.isEmpty() ? null : code;
     }
 }
