@@ -216,6 +216,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [The Kafka sink drops a verdict's field whose name its envelope has too](2027-01-10-sink-drops-a-namesake.md)
 - [The Kafka sink lets a vague spelling replace a currency's code](2027-01-10-sink-hides-a-currency-code.md)
 - [A charge that is marked as retracted is billed](2027-01-10-withdrawn-charge-is-billed.md)
+- [K147: lists of words guessed what an unknown field means](2027-01-10-k147-lists-of-words.md)
+- [K148: `import` billed a half-written last line](2027-01-10-k148-half-written-line.md)
 
 ## Lost history and founding
 

@@ -1,5 +1,7 @@
 # A click whose cost may be in another currency is rejected
 
+Superseded by [An unknown field is declared](never-guess-a-field.md) for the names and values that count.
+
 ## The problem
 
 A click has `"cost_micros": 250000`, `"currency_code": "EUR"` and no `currency`, and the cluster bills in USD. One sender means 0.25 EUR, and has misnamed the field. Another has converted the cost,

@@ -1,5 +1,7 @@
 # No request drops a field in silence
 
+Superseded by [An unknown field is declared](never-guess-a-field.md) for the fields of verdicts and credits.
+
 ## The problem
 
 A model's check of 0.3.0 sent what a hurried user would send. Twelve answers misled it. The worst: a retraction of a rule with

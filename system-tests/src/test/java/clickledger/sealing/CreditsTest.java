@@ -303,7 +303,7 @@ class CreditsTest {
     }
 
     @Test
-    void aRowWhoseTypeContradictsItsSignIsBadButAnExportCanBeSentAgain() throws IOException {
+    void aFileWithATypeIsRefusedButAnExportCanBeSentAgain() throws IOException {
         String file = Files.writeString(folder.resolve("typed.csv"), """
                 credit_id,advertiser_id,amount_micros,Type
                 t-1,42,1000000,Charge
@@ -314,8 +314,8 @@ class CreditsTest {
 
         Command typed = run("credits", "send", file, "--kind", "pricing", "--reason", "why");
 
-        assertThat(typed.out()).contains("2 new, 0 duplicate, 2 bad", "would credit 8.000000 and charge 4.000000");
-        assertThat(typed.err()).contains("typed.csv:2: Type is Charge", "typed.csv:3: Type is credit");
+        assertThat(typed.out()).isEmpty();
+        assertThat(typed.err()).contains("nothing was sent", "only a minus makes a charge", "--ignore Type");
         for (String name : List.of("credits.csv", "credits.ndjson")) {
             Path export = Files.writeString(
                     folder.resolve("exported-" + name),

@@ -53,13 +53,14 @@ public final class UnknownColumns {
         return present.equals(marks) ? List.of() : present;
     }
 
-    static String refusal(Collection<String> names) {
+    String refusal(Collection<String> names) {
         String list = DeclaredNames.listOf(names);
         String option = OPTION
                 + (list.startsWith("-") || list.startsWith("@") ? "=" : " ")
                 + (NEEDS_NO_QUOTES.matcher(list).matches() ? list : "'" + list.replace("'", "'\\''") + "'");
         return (names.size() == 1 ? "a column is" : names.size() + " columns are")
                 + " unknown, and may change what a row means: " + list.replace(",", ", ")
-                + ". If each row is meant to take effect as it is, add " + option;
+                + ". If each row is meant to take effect as it is"
+                + (item == UnknownFields.Item.CREDIT ? " (only a minus makes a charge)" : "") + ", add " + option;
     }
 }

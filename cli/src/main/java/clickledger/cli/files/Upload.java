@@ -157,7 +157,7 @@ final class Upload<T> {
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
     void run(List<Path> files, ClusterOptions cluster) throws IOException {
-        Map<Path, Survey> surveys = unknown == null ? Map.of() : survey(files);
+        Map<Path, Survey> surveys = unknown == null ? Map.of() : survey(files, unknown);
         try (ClickLedgerClient client = options.isDryRun()
                 ? null
                 : cluster.client().strictOrder().hedging(false).open()) {
@@ -184,7 +184,7 @@ final class Upload<T> {
     }
 
     /** Refuses all the files if any has an unknown column. */
-    private Map<Path, Survey> survey(List<Path> files) throws IOException {
+    private Map<Path, Survey> survey(List<Path> files, UnknownColumns rule) throws IOException {
         Map<Path, Survey> surveys = new HashMap<>();
         Set<String> names = new LinkedHashSet<>();
         Set<String> refused = new LinkedHashSet<>();
@@ -200,8 +200,7 @@ final class Upload<T> {
             }));
         }
         if (!names.isEmpty()) {
-            throw new IOException(
-                    String.join(", ", refused) + ": nothing was sent, since " + UnknownColumns.refusal(names));
+            throw new IOException(String.join(", ", refused) + ": nothing was sent, since " + rule.refusal(names));
         }
         return surveys;
     }
@@ -264,8 +263,8 @@ final class Upload<T> {
             }
             // A pipe has had no survey, and a file may have grown since.
             List<String> names = unknownColumnsOf(row);
-            if (!names.isEmpty()) {
-                String why = "nothing from line " + line + " on was sent, since " + UnknownColumns.refusal(names);
+            if (unknown != null && !names.isEmpty()) {
+                String why = "nothing from line " + line + " on was sent, since " + unknown.refusal(names);
                 throw new UncheckedIOException(why, new IOException(why));
             }
             if (unknown != null) {

@@ -22,14 +22,19 @@ public final class UnknownFields {
     static final int MAX_NAMED = 100;
 
     /**
-     * A file that this product writes.
+     * The fields that a copy of a click has, or a row of a file that this product writes.
      *
      * @param marks the fields by which a row is known to be of it
      * @param fixed its fields that have only one value there, so that another is somebody's edit
      */
     private record Export(Set<String> marks, Set<String> others, Map<String, String> fixed) {
-        static final Export CLICK = new Export(Set.of(), Set.of("adid", "costmicros", "source", "currency"), Map.of());
-        static final Export LISTED_STATUS = new Export(Set.of("receivedat"), Set.of(), Map.of("status", "click"));
+        static final Export CLICK = new Export(Set.of(), Set.of("adid", "source", "currency"), Map.of());
+
+        /** A cost that comes alone is no copy of the click's, and may be meant as the amount to credit. */
+        static final Export COST = new Export(Set.of("adid"), Set.of("costmicros"), Map.of());
+
+        static final Export LISTED_STATUS =
+                new Export(Set.of("receivedat"), Set.of("costmicros"), Map.of("status", "click"));
         static final Export LISTED_VOID =
                 new Export(Set.of("receivedat", "adid", "costmicros"), Set.of("void"), Map.of());
         static final Export CAUSES =
@@ -53,8 +58,9 @@ public final class UnknownFields {
 
     /** What the fields belong to, and the exports that are sent back as such. */
     public enum Item {
-        VOID(Export.CLICK, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES),
-        RETRACTION(Export.CLICK, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES, Export.LEFT_VOIDS),
+        VOID(Export.CLICK, Export.COST, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES),
+        RETRACTION(
+                Export.CLICK, Export.COST, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES, Export.LEFT_VOIDS),
         CREDIT(Export.CREDITS);
 
         @SuppressWarnings("ImmutableEnumChecker") // It is a List.of.

@@ -8,6 +8,7 @@ import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -30,6 +30,7 @@ class UnknownFieldsTest {
                 "'cancelled_at':'2027-01-05T12:00:00Z'",
                 "'device_id':7",
                 "'is_fraud':false",
+                "'cost_micros':800000",
                 "'details':{'ad_id':7}",
                 "'approver':''",
                 "'type':'credit'",
