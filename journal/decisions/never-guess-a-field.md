@@ -51,4 +51,17 @@ That was read from `WorkerSinkTask`, and not run. The manual now says how to tel
 
 ## Speed
 
-SPEED
+Three alternating runs each, on four cores of a busy machine. A click that fits a learned layout runs no new code. Clicks that fit none were not timed.
+
+| what | 0.4.1 | now |
+|---|---|---|
+| `ParserBenchmark usual`, median ns a click | 361, 361, 375 | 375, 323, 356 |
+| `ParserBenchmark extra` | 382, 382, 383 | 383, 391, 387 |
+| `import --dry-run` of 500,000 rows with a `ccy` column, seconds | 8.0, 7.0, 7.4 | 5.2, 5.0, 5.2 |
+| `void --dry-run` of 500,000 rows with two other columns, now read twice | 6.8, 6.8, 6.7 | 6.2, 6.1, 6.2 |
+
+The parser allocates the same bytes as before.
+
+## Files as users save them
+
+Of 177 variants of three small files, those with an added column of voids or credits are now refused, by its name. One was misread, as before: a last row `Total` in a file of voids is a void of the click id `Total`. Sent, that finds no click, and the command fails.

@@ -32,7 +32,7 @@ public final class DeclaredNames {
         this.folded = folded;
     }
 
-    /** @throws IllegalArgumentException if it has one of the fields that are read, which its sender would believe to be ignored */
+    /** Throws {@link IllegalArgumentException} if it has a field that is read, which its sender would believe to be ignored. */
     public static DeclaredNames of(String list, Collection<String> readFields) {
         List<String> names = Stream.of(list.split(",", -1))
                 .map(String::strip)
