@@ -3,10 +3,13 @@ package clickledger.core.mending;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.ids.DecidedSegment;
+import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Rejudging;
+import clickledger.core.clicks.verdicts.UnseenBatch;
 import clickledger.core.model.ClickRules;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.ReplicaContext;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -24,8 +27,11 @@ import java.util.stream.Gatherers;
 final class VerdictCheck {
     private static final int SUSPECTS_A_BATCH = 10_000;
 
-    /** A search for thousands of unknown ids takes minutes, and dashboards wait for the same threads. */
+    /** After a backfill, a search for thousands of unknown ids takes minutes, and dashboards wait for the same threads. */
     private static final int UNSEEN_A_STEP = 100;
+
+    /** Each takes about 1 KB of the heap until its batch has read the locators. */
+    private static final int UNSEEN_A_BATCH = 30_000;
 
     private final Mendable shard;
     private final Billed billed;
@@ -36,6 +42,7 @@ final class VerdictCheck {
     private final long firstPosition;
     private final long cutPosition;
     private VoidsDigest digest = VoidsDigest.ZERO;
+    private UnseenBatch unseen = new UnseenBatch();
 
     VerdictCheck(ReplicaContext context, Mendable shard, Billed billed) {
         this.shard = shard;
@@ -82,24 +89,50 @@ final class VerdictCheck {
 
     /** The digest agrees, and such a mend changes none of its terms. */
     private CompletableFuture<Boolean> mendUnseen() {
-        Set<String> suspects = new LinkedHashSet<>();
         return pages.each(
                         firstPosition,
                         cutPosition,
                         (moment, rows) -> steps.read(() -> moment.unseen(rows.stream()
                                         .filter(row -> row.stampMs() >= billed.startMs())
                                         .toList()))
-                                .thenCompose(unseen -> rejudge(unseen, suspects)))
-                .thenCompose(_ -> mender.mend(List.copyOf(suspects)))
+                                .thenCompose(this::gather))
+                .thenCompose(_ -> mendGathered())
                 .thenApply(_ -> true);
     }
 
-    private CompletableFuture<?> rejudge(List<VerdictRow> unseen, Set<String> suspects) {
+    private CompletableFuture<?> gather(List<VerdictRow> verdicts) {
+        UnseenBatch batch = unseen;
         return steps.inTurn(
-                unseen.stream().gather(Gatherers.windowFixed(UNSEEN_A_STEP)).toList(), some -> {
-                    Rejudging moment = shard.rejudging();
-                    return collect(() -> moment.unseenSuspects(some), suspects);
-                });
+                        verdicts.stream()
+                                .gather(Gatherers.windowFixed(UNSEEN_A_STEP))
+                                .toList(),
+                        some -> {
+                            Rejudging moment = shard.rejudging();
+                            return steps.read(() -> {
+                                batch.add(moment, some);
+                                return Done.DONE;
+                            });
+                        })
+                .thenCompose(_ -> batch.size() < UNSEEN_A_BATCH ? completedFuture(Done.DONE) : mendGathered());
+    }
+
+    private CompletableFuture<Done> mendGathered() {
+        UnseenBatch batch = unseen;
+        unseen = new UnseenBatch();
+        if (batch.size() == 0) {
+            return completedFuture(Done.DONE);
+        }
+        return steps.repeat(() -> {
+                    IdHistory current = shard.rejudging().rows();
+                    return steps.read(() -> batch.step(current));
+                })
+                .thenCompose(_ -> steps.read(batch::suspects))
+                .thenCompose(suspects -> steps.inTurn(
+                        suspects.stream()
+                                .distinct()
+                                .gather(Gatherers.windowFixed(SUSPECTS_A_BATCH))
+                                .toList(),
+                        mender::mend));
     }
 
     private CompletableFuture<Boolean> mend(

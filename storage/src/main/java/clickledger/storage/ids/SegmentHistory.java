@@ -3,6 +3,7 @@ package clickledger.storage.ids;
 import static java.util.stream.Collectors.groupingBy;
 
 import clickledger.core.clicks.ids.ArchivedRows;
+import clickledger.core.clicks.ids.ClickSeeker;
 import clickledger.core.clicks.ids.ExpiredRows;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.RowSearch;
@@ -11,23 +12,16 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickIds;
-import clickledger.core.model.ClickRules;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches locators by stamp, without the fingerprint table, and confirms each match in the rows or the archive. */
@@ -40,6 +34,9 @@ final class SegmentHistory implements IdHistory {
 
     /** What looking up one id in a locator costs, in rows read. */
     static final int ROWS_A_LOOKUP = 10;
+
+    /** What reading a whole locator through costs, in rows read. */
+    private static final int ROWS_A_LOCATOR = 10_000;
 
     private enum Wanted {
         CLICKS,
@@ -74,18 +71,12 @@ final class SegmentHistory implements IdHistory {
         openRows = open.view();
     }
 
-    /** Gathers up to so many wanted attempts. */
-    record Gatherer(
-            String clickId,
-            long fromMs,
-            long toMs,
-            Predicate<StoredAttempt> isWanted,
-            int limit,
-            List<StoredAttempt> found)
+    /** Gathers up to so many attempts. */
+    private record Gatherer(String clickId, long fromMs, long toMs, int limit, List<StoredAttempt> found)
             implements Seeker {
         @Override
         public void take(StoredAttempt attempt) {
-            if (!isDone() && isWanted.test(attempt)) {
+            if (!isDone()) {
                 found.add(attempt);
             }
         }
@@ -121,20 +112,13 @@ final class SegmentHistory implements IdHistory {
     }
 
     private Map<ClickKey, StoredAttempt> ordinaryClicks(List<ClickKey> keys) {
-        List<Gatherer> gatherers = keys.stream()
-                .map(key -> new Gatherer(
-                        key.clickId(),
-                        key.eventTimeMs() - ClickRules.MAX_AHEAD_MS,
-                        key.eventTimeMs() + ClickRules.MAX_AGE_MS,
-                        click -> click.attempt().eventTimeMs() == key.eventTimeMs(),
-                        1,
-                        new ArrayList<>()))
-                .toList();
-        sweep(gatherers, true);
+        List<ClickSeeker> seekers = keys.stream().map(ClickSeeker::new).toList();
+        sweep(seekers, true);
         Map<ClickKey, StoredAttempt> found = new LinkedHashMap<>();
-        for (int i = 0; i < keys.size(); i++) {
-            for (StoredAttempt click : gatherers.get(i).found()) {
-                found.put(keys.get(i), click);
+        for (ClickSeeker seeker : seekers) {
+            StoredAttempt click = seeker.found();
+            if (click != null) {
+                found.put(seeker.key(), click);
             }
         }
         return found;
@@ -142,36 +126,36 @@ final class SegmentHistory implements IdHistory {
 
     @Override
     public List<StoredAttempt> attempts(String clickId, long fromMs, long toMs, int limit) {
-        Gatherer gatherer = new Gatherer(clickId, fromMs, toMs, _ -> true, limit, new ArrayList<>());
+        Gatherer gatherer = new Gatherer(clickId, fromMs, toMs, limit, new ArrayList<>());
         sweep(List.of(gatherer), false);
         return gatherer.found();
     }
 
     @Override
     public void sweep(List<? extends Seeker> seekers, boolean clicksOnly) {
-        sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, 0, Long.MAX_VALUE);
+        sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, 0, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     @Override
     public long sweepStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition) {
-        return sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, fromPosition, ROWS_A_STEP);
+        return sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, fromPosition, ROWS_A_STEP, Long.MAX_VALUE);
+    }
+
+    @Override
+    public long wideStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition) {
+        return sweep(seekers, clicksOnly ? Wanted.CLICKS : Wanted.ATTEMPTS, fromPosition, ROWS_A_STEP, ROWS_A_LOCATOR);
     }
 
     @Override
     public long backfillsStep(List<? extends Seeker> seekers, long fromPosition) {
-        return sweep(seekers, Wanted.BESIDE_BACKFILLS, fromPosition, ROWS_A_STEP);
+        return sweep(seekers, Wanted.BESIDE_BACKFILLS, fromPosition, ROWS_A_STEP, Long.MAX_VALUE);
     }
 
-    private long sweep(List<? extends Seeker> seekers, Wanted wanted, long fromPosition, long maxWork) {
-        Queue<Seeker> ahead = new PriorityQueue<>(Comparator.comparingLong(Seeker::fromMs));
-        seekers.stream().filter(seeker -> !seeker.isDone()).forEach(ahead::add);
-        // The seekers whose attempts may be in the segment at hand. Most are done in their first one.
-        Map<String, List<Seeker>> active = new HashMap<>();
-        long[] hashes = {};
+    private long sweep(
+            List<? extends Seeker> seekers, Wanted wanted, long fromPosition, long maxWork, long mostASegment) {
+        Seekers open = new Seekers(seekers, this::hashOf);
         long work = 0;
-        for (int index = Math.max(0, indexOf(fromPosition));
-                index < segments() && !(ahead.isEmpty() && active.isEmpty());
-                index++) {
+        for (int index = Math.max(0, indexOf(fromPosition)); index < segments() && !open.isEmpty(); index++) {
             SegmentInfo info = info(index);
             if (wanted == Wanted.BESIDE_BACKFILLS && info.backfilled() == null) {
                 continue;
@@ -179,16 +163,7 @@ final class SegmentHistory implements IdHistory {
             if (work >= maxWork) {
                 return info.firstPosition();
             }
-            boolean changed = false;
-            while (!ahead.isEmpty() && ahead.element().fromMs() <= info.lastStampMs()) {
-                Seeker seeker = ahead.remove();
-                active.computeIfAbsent(seeker.clickId(), _ -> new ArrayList<>()).add(seeker);
-                changed = true;
-            }
-            active.values().forEach(ofId -> ofId.removeIf(seeker -> seeker.toMs() < info.firstStampMs()));
-            if (active.values().removeIf(List::isEmpty) || changed) {
-                hashes = hashesOf(active.keySet());
-            }
+            long[] hashes = open.advanceTo(info);
             if (hashes.length > 0 && info.attempts() > 0) {
                 int fromRow = (int) Math.max(0, fromPosition - info.firstPosition());
                 Matches matches = matches(index, hashes, fromRow, wanted == Wanted.CLICKS);
@@ -197,11 +172,11 @@ final class SegmentHistory implements IdHistory {
                         return info.firstPosition() + some.getFirst().row();
                     }
                     work += some.size();
-                    some = offer(index, some, active)
+                    some = offer(index, some, open)
                             ? matches.from(some.getLast().row() + 1, ROWS_A_STEP)
                             : List.of();
                 }
-                work += (long) ROWS_A_LOOKUP * hashes.length;
+                work += Math.min((long) ROWS_A_LOOKUP * hashes.length, mostASegment);
             }
         }
         return SWEPT;
@@ -215,28 +190,14 @@ final class SegmentHistory implements IdHistory {
                 : rows.marks().matchesFrom(fromRow, hashes, clicksOnly);
     }
 
-    /** Takes the seekers that are done out of their lists, and tells whether any is left. */
-    private boolean offer(int index, List<Match> matches, Map<String, List<Seeker>> active) {
-        long idsLeft = active.values().stream().filter(ofId -> !ofId.isEmpty()).count();
+    /** Tells whether any seeker still wants rows of this segment. */
+    private boolean offer(int index, List<Match> matches, Seekers open) {
         Function<Match, StoredAttempt> reader = reader(index);
-        for (int from = 0; from < matches.size() && idsLeft > 0; from += READ_ROWS) {
-            Set<String> offered = new HashSet<>();
-            for (Match match : matches.subList(from, Math.min(matches.size(), from + READ_ROWS))) {
-                StoredAttempt stored = reader.apply(match);
-                for (Seeker seeker : active.getOrDefault(stored.attempt().clickId(), List.of())) {
-                    if (stored.stampMs() >= seeker.fromMs() && stored.stampMs() <= seeker.toMs()) {
-                        seeker.take(stored);
-                        offered.add(seeker.clickId());
-                    }
-                }
-            }
-            for (String clickId : offered) {
-                List<Seeker> ofId = Objects.requireNonNull(active.get(clickId));
-                ofId.removeIf(Seeker::isDone);
-                idsLeft -= ofId.isEmpty() ? 1 : 0;
-            }
+        for (int from = 0; from < matches.size() && open.wantRows(); from += READ_ROWS) {
+            open.offer(matches.subList(from, Math.min(matches.size(), from + READ_ROWS)).stream()
+                    .map(reader));
         }
-        return idsLeft > 0;
+        return open.wantRows();
     }
 
     @Override

@@ -10,14 +10,19 @@ import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.ReadStory;
+import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.Verdict.Action;
 import clickledger.storage.ids.SegmentedIdIndex;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A wrong lookup is mended after the seal also where it changes neither of the recount's digests. */
@@ -67,6 +72,65 @@ class UnseenVerdictsTest {
                 .containsExactly(ItemStatus.AMBIGUOUS);
     }
 
+    @Test
+    void theLocatorsAreReadNoMoreOftenForManyVoidsThanForFew() {
+        assertThat(locatorReadsToCheck(1500)).isPositive().isLessThan(2 * locatorReadsToCheck(100));
+    }
+
+    @Test
+    void aWrongVoidIsFoundAmongManyThatShareItsSweeps() {
+        long secondMs = START_MS + DAY_MS * 3 / 2;
+        sealed.store(new Attempt("c", 17, 1, START_MS, 250_000, null));
+        sealed.advanceTo(secondMs);
+        sealed.store(new Attempt("c", 17, 1, secondMs, 250_000, null));
+        for (int i = 0; i < 1500; i++) {
+            sealed.store(new Verdict("v", "unknown-" + i, Action.VOID, null, secondMs - i, "analyst"));
+            if (i == 700) {
+                missesClicks = true;
+                sealed.store(verdict(Action.VOID, (START_MS + secondMs) / 2));
+                missesClicks = false;
+            }
+            sealed.store(new Attempt("other-" + i, 17, 1, secondMs, 250_000, null));
+        }
+        sealed.advanceTo(secondMs + 2 * DAY_MS);
+
+        sealed.check();
+
+        assertThat(sealed.replaced).containsExactly("c");
+    }
+
+    /** All the voids wait in vain, beside the same ten segments of clicks. */
+    private static long locatorReadsToCheck(int voids) {
+        AtomicLong reads = new AtomicLong();
+        IdIndex.Factory real = SegmentedIdIndex.factory(64 << 20, 8 << 20);
+        UnaryOperator<Object> counting = argument -> argument instanceof FileStore store
+                ? proxy(FileStore.class, (_, method, arguments) -> {
+                    if (method.getName().equals("read")
+                            && arguments[0].toString().endsWith(".locator")) {
+                        reads.incrementAndGet();
+                    }
+                    return method.invoke(store, arguments);
+                })
+                : argument;
+        SealedShard sealed = new SealedShard(new LoneShard(
+                LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 500),
+                ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
+                proxy(
+                        IdIndex.Factory.class,
+                        (_, method, arguments) -> method.invoke(
+                                real, Stream.of(arguments).map(counting).toArray()))));
+        for (int i = 0; i < 5000; i++) {
+            sealed.store(new Attempt("c-" + i, 17, 1, START_MS, 250_000, null));
+        }
+        for (int i = 0; i < voids; i++) {
+            sealed.store(new Verdict("v", "unknown-" + i, Action.VOID, null, START_MS, "analyst"));
+        }
+        sealed.advanceTo(START_MS + DAY_MS);
+        reads.set(0);
+        sealed.check();
+        return reads.get();
+    }
+
     private static Verdict verdict(Action action, Long eventTimeMs) {
         return new Verdict("v", "c", action, null, eventTimeMs, "analyst");
     }
@@ -99,9 +163,10 @@ class UnseenVerdictsTest {
 
     /** The change gets each method's name and result. */
     private static <T> T changing(Class<T> type, T real, BiFunction<String, Object, Object> change) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(),
-                new Class<?>[] {type},
-                (_, method, arguments) -> change.apply(method.getName(), method.invoke(real, arguments))));
+        return proxy(type, (_, method, arguments) -> change.apply(method.getName(), method.invoke(real, arguments)));
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

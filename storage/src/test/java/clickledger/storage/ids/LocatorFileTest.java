@@ -9,6 +9,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +45,34 @@ class LocatorFileTest {
             assertThatThrownBy(() -> LocatorFile.write(store, 0, marks, moves), "bit %d", bit)
                     .hasMessage("ids-0000000000.locator differed from its segment when it was read back");
             assertThat(store.list()).isEmpty();
+        }
+    }
+
+    /** A fifth of the rows have one hash, whose bucket takes several reads. The marks in memory are searched row by row. */
+    @ParameterizedTest
+    @CsvSource({"1", "2", "30", "300", "3000", "100000"})
+    void anyNumberOfHashesFindsWhatAScanFinds(int sought) {
+        Random random = new Random(sought);
+        int rows = 200_000;
+        long[] hashes = random.longs(rows).map(hash -> hash & IdHash.MASK).toArray();
+        RowMarks marks = new RowMarks(
+                IntStream.range(0, rows)
+                        .mapToLong(row -> hashes[row % 5 == 0 ? 0 : row] | STATES[random.nextInt(STATES.length)])
+                        .toArray(),
+                rows);
+        MemoryFileStore store = new MemoryFileStore();
+        LocatorFile file = new LocatorFile(
+                new CheckedFile(store, LocatorFile.write(store, 0, marks, new long[0])), sought % 2 == 0);
+        long[] wanted = IntStream.range(0, sought)
+                .mapToLong(i -> i % 3 == 2 ? random.nextLong() & IdHash.MASK : hashes[i + (sought == 300 ? 1 : 0)])
+                .sorted()
+                .distinct()
+                .toArray();
+
+        for (boolean clicksOnly : List.of(true, false)) {
+            assertThat(file.matches(wanted, clicksOnly).stream().toList())
+                    .isNotEmpty()
+                    .isEqualTo(marks.matches(wanted, clicksOnly).stream().toList());
         }
     }
 

@@ -40,6 +40,9 @@ public interface IdHistory {
      */
     long sweepStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition);
 
+    /** The same for tens of thousands of seekers. It takes about ten segments, or each step would spend most of its time sorting them. */
+    long wideStep(List<? extends Seeker> seekers, boolean clicksOnly, long fromPosition);
+
     /** The click that a duplicate repeats, unless that is no longer kept. It goes back a segment at a time. */
     @Nullable
     StoredAttempt clickOf(StoredAttempt duplicate);

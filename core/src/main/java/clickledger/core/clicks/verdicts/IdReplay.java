@@ -7,7 +7,6 @@ import static clickledger.core.model.ClickRules.VERDICT_REACH_MS;
 import static clickledger.core.model.ClickRules.VOID_WAIT_MS;
 
 import clickledger.core.clicks.ids.Decision;
-import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
@@ -25,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdReplay {
     private final String clickId;
-    private final IdHistory attempts;
+    private final Function<StoredAttempt, @Nullable StoredAttempt> clickOf;
     private final long oldestKeptMs;
     private final Deque<VerdictRow> verdicts;
     private final Map<Long, ToldVerdict> told = new HashMap<>();
@@ -61,16 +61,19 @@ final class IdReplay {
 
     private boolean hasBackfilled;
 
-    /** @param verdicts in the order of the log */
+    /**
+     * @param verdicts in the order of the log
+     * @param clickOf finds the click that a duplicate repeats
+     */
     IdReplay(
             String clickId,
             Collection<VerdictRow> verdicts,
             VerdictHistory stored,
-            IdHistory attempts,
+            Function<StoredAttempt, @Nullable StoredAttempt> clickOf,
             long oldestKeptMs) {
         this.clickId = clickId;
         this.verdicts = new ArrayDeque<>(verdicts);
-        this.attempts = attempts;
+        this.clickOf = clickOf;
         this.oldestKeptMs = oldestKeptMs;
         stored.told.forEach(verdict -> told.put(verdict.stored().position(), verdict));
     }
@@ -187,7 +190,7 @@ final class IdReplay {
             }
         }
         boolean followsGap = stored.stampMs() - lastAttemptMs > HORIZON_MS;
-        StoredAttempt click = isClick ? stored : followsGap ? attempts.clickOf(stored) : null;
+        StoredAttempt click = isClick ? stored : followsGap ? clickOf.apply(stored) : null;
         lacksAClick |= followsGap && click == null;
         if (click != null && (spans.isEmpty() || !spans.getLast().click().equals(Charge.of(click.attempt())))) {
             spans.add(new ClickSpan(Charge.of(click.attempt()), click.stampMs()));

@@ -2,10 +2,8 @@ package clickledger.core.clicks.verdicts;
 
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
-import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -20,7 +18,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One moment of a click shard, at which ids' verdicts can be judged again and compared with their histories. It reads files. */
 public final class Rejudging {
@@ -85,15 +85,6 @@ public final class Rejudging {
                 .toList();
     }
 
-    /** The {@link #suspects} among the ids of {@link #unseen} verdicts. */
-    public List<String> unseenSuspects(List<VerdictRow> unseen) {
-        return judge(unseen).differing().stream()
-                .map(Draft::history)
-                .filter(Rejudged::showsFault)
-                .map(Rejudged::clickId)
-                .toList();
-    }
-
     private boolean wasAccepted(VerdictRow row) {
         return stored(row.verdict().clickId()).told.stream()
                 .anyMatch(told -> told.stored().position() == row.position() && told.status() == ItemStatus.ACCEPTED);
@@ -101,47 +92,26 @@ public final class Rejudging {
 
     /** Judges the verdicts' ids by these verdicts, and by those that their histories tell. */
     public Judgement judge(List<VerdictRow> verdicts) {
+        List<Trial> trials = trials(verdicts, rows::clickOf);
+        Map<ClickKey, StoredAttempt> likely = rows.clicks(Trial.likelyClicks(trials));
+        Set<String> backfilled = Lineages.backfilledAmong(rows, Trial.idsOf(trials), now.stampMs());
+        rows.sweep(
+                trials.stream()
+                        .flatMap(trial -> trial.replay().seekers(likely, backfilled).stream())
+                        .toList(),
+                false);
+        return Trial.conclude(trials);
+    }
+
+    /** One for each of the verdicts' ids. They need nothing more of this moment. */
+    List<Trial> trials(List<VerdictRow> verdicts, Function<StoredAttempt, @Nullable StoredAttempt> clickOf) {
         Map<String, VerdictHistory> stored = new LinkedHashMap<>();
         verdicts.forEach(row -> stored.computeIfAbsent(row.verdict().clickId(), this::stored));
         Map<String, SortedMap<Long, VerdictRow>> byId = withTold(verdicts, stored.values());
-        long oldestKeptMs = now.stampMs() - IdIndex.HISTORY_MS;
-        Map<String, IdReplay> replays = new LinkedHashMap<>();
-        stored.forEach((id, history) -> replays.put(
-                id, new IdReplay(id, Objects.requireNonNull(byId.get(id)).values(), history, rows, oldestKeptMs)));
-        Map<ClickKey, StoredAttempt> likely = rows.clicks(
-                replays.values().stream().flatMap(IdReplay::likelyClicks).toList());
-        Set<String> backfilled = Lineages.backfilledAmong(rows, replays.keySet(), now.stampMs());
-        rows.sweep(
-                replays.values().stream()
-                        .flatMap(replay -> replay.seekers(likely, backfilled).stream())
-                        .toList(),
-                false);
-
-        Judgement judgement = new Judgement(new ArrayList<>(), new ArrayList<>());
-        replays.forEach((id, replay) -> {
-            VerdictHistory right = replay.finish();
-            VerdictHistory present = Objects.requireNonNull(stored.get(id));
-            if (right != null && right.agreesWith(present, now.stampMs())) {
-                return;
-            }
-            SortedMap<Long, VerdictRow> own = Objects.requireNonNull(byId.get(id));
-            VerdictRow first = own.firstEntry().getValue();
-            // The index keeps a row a little longer than the store keeps its history, which may since have begun anew.
-            boolean mayHaveExpired = first.stampMs() < oldestKeptMs
-                    && present.told.stream().noneMatch(told -> told.stored().position() == first.position());
-            if (right == null || mayHaveExpired) {
-                judgement.unknown().add(id);
-                return;
-            }
-            boolean isOld = own.values().stream().anyMatch(row -> row.verdict().rulesVersion() == 1);
-            judgement
-                    .differing()
-                    .add(new Draft(
-                            new Rejudged(id, HistoryCodec.encode(right, now.stampMs()), !isOld),
-                            own.keySet(),
-                            first.stampMs() - VerdictStore.RETENTION_MS - ClickRules.VOID_WAIT_MS));
-        });
-        return judgement;
+        List<Trial> trials = new ArrayList<>();
+        stored.forEach(
+                (id, history) -> trials.add(Trial.of(id, Objects.requireNonNull(byId.get(id)), history, now, clickOf)));
+        return trials;
     }
 
     /** Of histories that were right at an earlier moment, the ids that a verdict or an attempt may have changed since. */
