@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.duckdb.DuckDBColumnType;
@@ -18,14 +19,14 @@ import org.duckdb.DuckDBWritableVector;
 
 /**
  * A SQL function that gives a row's share of its file's digest, as docs/internals/archive.md specifies it, or null if its
- * id belongs to another shard. It is one function because each value that reaches Java costs more than all the arithmetic.
+ * id belongs to another shard.
  */
 final class RowDigests implements DuckDBScalarFunction {
     private record Column(long code, boolean isText) {}
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-    private static final long CLICK_ID = code("click_id".getBytes(UTF_8));
+    private static final long CLICK_ID = code("click_id");
 
     private final ShardShare shard;
 
@@ -45,7 +46,7 @@ final class RowDigests implements DuckDBScalarFunction {
             String column = described.getString("column_name");
             String quoted = '"' + column.replace("\"", "\"\"") + '"';
             boolean isText = described.getString("column_type").equals("VARCHAR");
-            function.columns.add(new Column(code(column.getBytes(UTF_8)), isText));
+            function.columns.add(new Column(code(column), isText));
             arguments.add(quoted);
             types.add(isText ? VARCHAR : BIGINT);
         });
@@ -58,39 +59,63 @@ final class RowDigests implements DuckDBScalarFunction {
         long[] sums = new long[(int) arguments.rowCount()];
         int next = 2;
         for (Column column : columns) {
-            DuckDBReadableVector values = arguments.vector(next++);
-            for (int row = 0; row < sums.length; row++) {
-                if (!values.isNull(row)) {
-                    long value = column.isText() ? code(values.getString(row).getBytes(UTF_8)) : values.getLong(row);
-                    sums[row] += mix(column.code() + value);
-                }
+            if (column.isText()) {
+                addTexts(column.code(), arguments.vector(next++), sums);
+            } else {
+                addNumbers(column.code(), arguments.vector(next++), sums);
             }
         }
         DuckDBReadableVector positions = arguments.vector(0);
-        DuckDBReadableVector ids = arguments.vector(1);
+        DuckDBReadableVector idColumn = arguments.vector(1);
+        TextVector ids = new TextVector(idColumn);
+        CRC32C crc = new CRC32C();
         for (int row = 0; row < sums.length; row++) {
-            byte[] id = ids.getString(row).getBytes(UTF_8);
-            CRC32C crc = new CRC32C();
-            crc.update(id);
-            if (shard.keysAtPosition(positions.getLong(row)).hold(crc.getValue())) {
-                digests.setLong(row, (sums[row] + mix(CLICK_ID + code(id))) * (2 * positions.getLong(row) + 1));
+            if (idColumn.isNull(row)) {
+                digests.setNull(row);
+                continue;
+            }
+            long position = positions.getLong(row);
+            int length = ids.read(row);
+            crc.reset();
+            crc.update(ids.bytes(), 0, length);
+            if (shard.keysAtPosition(position).hold(crc.getValue())) {
+                digests.setLong(row, (sums[row] + mix(CLICK_ID + code(ids.bytes(), length))) * (2 * position + 1));
             } else {
                 digests.setNull(row);
             }
         }
     }
 
-    private static long code(byte[] text) {
-        int wholeBytes = text.length - text.length % Long.BYTES;
-        long code = text.length;
-        for (int at = 0; at < wholeBytes; at += Long.BYTES) {
+    private static void addNumbers(long columnCode, DuckDBReadableVector values, long[] sums) {
+        for (int row = 0; row < sums.length; row++) {
+            if (!values.isNull(row)) {
+                sums[row] += mix(columnCode + values.getLong(row));
+            }
+        }
+    }
+
+    private static void addTexts(long columnCode, DuckDBReadableVector values, long[] sums) {
+        TextVector texts = new TextVector(values);
+        for (int row = 0; row < sums.length; row++) {
+            if (!values.isNull(row)) {
+                int length = texts.read(row);
+                sums[row] += mix(columnCode + code(texts.bytes(), length));
+            }
+        }
+    }
+
+    private static long code(String name) {
+        byte[] text = name.getBytes(UTF_8);
+        return code(Arrays.copyOf(text, text.length + Long.BYTES), text.length);
+    }
+
+    /** Zeros must fill up the text's last word. */
+    private static long code(byte[] text, int length) {
+        long code = length;
+        for (int at = 0; at < length; at += Long.BYTES) {
             code = mix(code + (long) WORDS.get(text, at));
         }
-        long rest = 0;
-        for (int at = text.length - 1; at >= wholeBytes; at--) {
-            rest = rest << Byte.SIZE | Byte.toUnsignedLong(text[at]);
-        }
-        return wholeBytes == text.length ? code : mix(code + rest);
+        return code;
     }
 
     private static long mix(long value) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 
 /**
  * A Bloom filter of id hashes, off the heap, with all of a hash's bits in one word. It may take a new hash for a known
@@ -16,6 +17,7 @@ final class SeenHashes implements AutoCloseable {
     private static final int BITS_SET = 5;
     private static final int BITS_PER_CHOICE = 6;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
+    private static final VarHandle WORD = JAVA_LONG.varHandle();
 
     private final Arena arena = Arena.ofShared();
     private final MemorySegment words;
@@ -33,7 +35,7 @@ final class SeenHashes implements AutoCloseable {
     }
 
     /** Adds those of the hashes that are in its range, and tells which of them may have been added before. */
-    synchronized boolean[] addAll(long[] hashes) {
+    boolean[] addAll(long[] hashes) {
         // This only fetches the words into the cache: in a loop with nothing else to do, the misses overlap.
         long fetched = 0;
         for (long hash : hashes) {
@@ -44,8 +46,7 @@ final class SeenHashes implements AutoCloseable {
         for (int i = 0; i < hashes.length; i++) {
             if (range.holds(hashes[i])) {
                 long mask = maskOf(hashes[i]);
-                long word = words.getAtIndex(JAVA_LONG, indexOf(hashes[i]));
-                words.setAtIndex(JAVA_LONG, indexOf(hashes[i]), word | mask);
+                long word = (long) WORD.getAndBitwiseOr(words, indexOf(hashes[i]) * Long.BYTES, mask);
                 known[i] = (word & mask) == mask;
             }
         }
