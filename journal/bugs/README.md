@@ -116,7 +116,6 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [Links into a cold disk that was away were deleted](2027-01-07-cold-links-dropped.md)
 - [Reads of a hung cold share ended everyone's dashboards](2027-01-07-cold-reads-stop-dashboards.md)
 - [A cold share that hung during a move stopped all sealing](2027-01-07-cold-share-stops-sealing.md)
-- [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
 - [A day moved into the bare mount point of a cold disk that was away](2027-01-07-day-moves-under-the-mount.md)
 - [A merge that lacked a cold run ended every ledger replica](2027-01-07-merge-of-an-absent-run.md)
 - [A replica that moved kept its cold archive on the data disk](2027-01-07-moved-replica-keeps-cold-files-hot.md)
@@ -412,6 +411,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 
 ## Seals and audits
 
+- [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
 - [`verify` failed under an Arabic or Persian locale](2027-01-07-digits-of-the-locale.md)

@@ -49,6 +49,22 @@ public record Limits(int threads, long memoryBytes, long spillBytes, long rangeB
                 Math.clamp(rows / ROWS_A_THREAD, 1, threads), memoryBytes, spillBytes, rangeBytes, reserveBytes, plan);
     }
 
+    /** The share of each of so many databases that work side by side. */
+    public Limits sharedBy(int databases) {
+        return new Limits(
+                Math.max(1, threads / databases),
+                memoryBytes / databases,
+                spillBytes / databases,
+                rangeBytes / databases,
+                reserveBytes,
+                plan);
+    }
+
+    /** The memory with which so many threads all get work. */
+    public static long memoryFor(int threads) {
+        return threads * BYTES_A_THREAD;
+    }
+
     public Limits withReserve(long bytes) {
         return new Limits(threads, memoryBytes, spillBytes, rangeBytes, bytes, plan);
     }

@@ -1,7 +1,13 @@
--- Invoice lines, from changes or from ledger entries. The weighted sums differ if a figure is in the wrong minute.
-SELECT advertiser_id, ad_id, ${service_period} AS service_period,
-    sum(clicks) AS clicks, sum(voided) AS voided, sum(cost_micros::HUGEINT) AS cost_micros,
-    sum(weight * clicks) AS clicks_weighted, sum(weight * voided) AS voided_weighted,
-    sum(weight * cost_micros::HUGEINT) AS cost_weighted
-FROM (SELECT *, (hash(time_ms // 60000) >> 40)::BIGINT AS weight FROM ${rows})
-GROUP BY ALL
+-- An invoice line for which some given rows don't add up to the recount, if there is one.
+SELECT advertiser_id, ad_id, service_period
+FROM (
+    SELECT advertiser_id, ad_id, service_period, sum(COLUMNS('clicks|voided|cost|weighted')) AS "\0"
+    FROM (
+        SELECT advertiser_id, ad_id, service_period, ${figures} FROM ${given}
+        UNION ALL
+        SELECT advertiser_id, ad_id, service_period, -COLUMNS('clicks|voided|cost|weighted')
+        FROM (SELECT advertiser_id, ad_id, service_period, ${figures} FROM ${recounted}))
+    WHERE ${in_part}
+    GROUP BY advertiser_id, ad_id, service_period)
+WHERE least(${figures}) <> 0 OR greatest(${figures}) <> 0
+LIMIT 1

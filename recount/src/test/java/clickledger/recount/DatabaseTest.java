@@ -1,18 +1,22 @@
 package clickledger.recount;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.duckdb.DuckDBColumnType.BIGINT;
+import static org.duckdb.DuckDBColumnType.VARCHAR;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +48,7 @@ class DatabaseTest {
     @Test
     void anErrorInTheMiddleOfAResultReachesTheCaller() {
         assertThatThrownBy(() -> database.query(FAILS_LATE, _ -> {})).hasMessageContaining("failed half way");
+        assertThatThrownBy(() -> database.streamChunks(FAILS_LATE, _ -> {})).isInstanceOf(EngineException.class);
         AtomicLong rows = new AtomicLong();
         assertThatThrownBy(() -> database.stream(FAILS_LATE, _ -> rows.incrementAndGet()));
         assertThat(rows).hasPositiveValue();
@@ -193,6 +198,42 @@ class DatabaseTest {
                         database.number("SELECT error('by " + limits.plan().name() + "')")))
                 .hasMessageContaining("by faulty")
                 .satisfies(first -> assertThat(first.getSuppressed()).hasSize(2));
+    }
+
+    @Test
+    void whatHasNoRoomWholeIsDoneInPartsThatTakeEachRowOnce() {
+        String groups =
+                "SELECT count(*) FROM (SELECT max(n) FROM (SELECT range AS n FROM range(20000000)) WHERE ${in_part} GROUP BY n HAVING max(n) >= 0)";
+        List<Long> parts = new ArrayList<>();
+
+        database.inParts("n", () -> parts.add(database.number(groups)));
+
+        assertThat(parts).hasSizeGreaterThan(1);
+        assertThat(parts.stream().mapToLong(Long::longValue).sum()).isEqualTo(20_000_000);
+    }
+
+    @Test
+    void aFunctionReadsTextsOfEveryLengthWhereTheyLie() {
+        List<String> texts = new ArrayList<>();
+        database.define(
+                "take",
+                BIGINT,
+                (arguments, _) -> {
+                    TextVector vector = new TextVector(arguments.vector(0));
+                    for (int row = 0; row < arguments.rowCount(); row++) {
+                        int length = vector.read(row);
+                        texts.add(new String(vector.bytes(), 0, length + Long.BYTES, UTF_8));
+                    }
+                },
+                VARCHAR);
+
+        database.number(
+                "SELECT count(take(repeat('x', range % 100) || repeat('\u00e4', range // 100))) FROM range(299, -1, -1)");
+
+        assertThat(texts)
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 300)
+                        .mapToObj(n -> "x".repeat(n % 100) + "\u00e4".repeat(n / 100) + "\0".repeat(Long.BYTES))
+                        .toList());
     }
 
     @Test

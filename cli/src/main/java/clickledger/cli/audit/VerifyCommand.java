@@ -24,6 +24,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private record Report(List<Verified> periods) {}
 
     private static final long SPILL_BYTES = 1L << 40;
+    private static final long LEAST_USUAL_BYTES = 2L << 30;
 
     @Mixin
     private Output output;
@@ -50,8 +51,8 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--memory-mib",
             paramLabel = "N",
-            description = "Memory for the recount (default: ${DEFAULT-VALUE}).")
-    private int memoryMib = 2048;
+            description = "Memory for the recount (default: 2048, or 128 for each core if that is more).")
+    private @Nullable Integer memoryMib;
 
     @Option(
             names = "--scratch",
@@ -61,7 +62,12 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Limits limits = new Limits(Runtime.getRuntime().availableProcessors(), (long) memoryMib << 20, SPILL_BYTES);
+        int cores = Runtime.getRuntime().availableProcessors();
+        // The largest heap is a quarter of the machine's or the container's memory.
+        long usualBytes = Math.max(
+                LEAST_USUAL_BYTES,
+                Math.min(Limits.memoryFor(cores), Runtime.getRuntime().maxMemory()));
+        Limits limits = new Limits(cores, memoryMib == null ? usualBytes : (long) memoryMib << 20, SPILL_BYTES);
         List<Verified> periods = limits.byAnyPlan(
                 within -> new Verifier(within, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash));
         output.report(new Report(periods), _ -> periods.forEach(this::print));

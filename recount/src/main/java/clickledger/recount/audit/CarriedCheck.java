@@ -47,7 +47,9 @@ final class CarriedCheck {
                 "rows",
                 Stream.of(Kind.values()).map(kind -> tagged(kind, rows(kind))).collect(joining(" UNION ALL BY NAME ")));
         database.execute("CREATE TABLE carried AS ${rows}");
-        refuseRow("FROM carried QUALIFY count(*) OVER (PARTITION BY position) > 1", "that is carried twice");
+        refuseRow(
+                "SELECT min(kind) AS kind, position FROM carried WHERE ${in_part} GROUP BY position HAVING count(*) > 1",
+                "that is carried twice");
         return new OldRows.Carried(files.get(Kind.ATTEMPTS), files.get(Kind.VERDICTS));
     }
 
@@ -55,7 +57,7 @@ final class CarriedCheck {
     void checkPlaces(List<SegmentFiles> own, Collection<SegmentFiles> known) {
         database.set("first_own", own.isEmpty() ? 0 : own.getFirst().firstPosition());
         refuseRow(
-                "FROM carried WHERE position NOT BETWEEN 0 AND ${first_own} - 1",
+                "FROM carried WHERE ${in_part} AND position NOT BETWEEN 0 AND ${first_own} - 1",
                 "that is not before the export's other rows");
         NavigableMap<Long, SegmentFiles> byPosition = byPosition(known);
         long[] previousMs = {Long.MIN_VALUE};
@@ -94,14 +96,17 @@ final class CarriedCheck {
                     .toList();
             if (!paths.isEmpty()) {
                 database.set("rows", tagged(kind, Database.parquet(paths, true)));
-                database.execute("INSERT INTO archived BY NAME FROM ${rows} SEMI JOIN carried USING (position)");
+                // Files of the first rules don't say so.
+                database.inParts("position", () -> database.execute("""
+                        INSERT INTO archived BY NAME
+                        SELECT * REPLACE (if(kind = 'verdicts', coalesce(rules_version, 1), NULL) AS rules_version)
+                        FROM (FROM ${rows} UNION ALL BY NAME SELECT 0::BIGINT AS rules_version WHERE false)
+                        SEMI JOIN (SELECT position FROM carried WHERE ${in_part}) USING (position)"""));
             }
         }
-        // Files of the first rules don't say so.
-        database.execute("UPDATE archived SET rules_version = 1 WHERE kind = 'verdicts' AND rules_version IS NULL");
-        refuseRow(
-                "FROM (FROM carried SEMI JOIN archived USING (position) EXCEPT FROM archived)",
-                "that an earlier export holds otherwise");
+        refuseRow("""
+                WITH held AS NOT MATERIALIZED (FROM archived WHERE ${in_part})
+                FROM carried SEMI JOIN held USING (position) EXCEPT FROM held""", "that an earlier export holds otherwise");
         return database.number("SELECT count(*) FROM archived");
     }
 
@@ -183,9 +188,12 @@ final class CarriedCheck {
     }
 
     private void refuseRow(String wrongRows, String problem) {
-        database.query("SELECT kind, position FROM (" + wrongRows + ") ORDER BY position LIMIT 1", row -> {
-            throw wrongRow(row.getString(1), row.getLong(2), problem);
-        });
+        database.inParts(
+                "position",
+                () -> database.query(
+                        "SELECT kind, position FROM (" + wrongRows + ") ORDER BY position LIMIT 1", row -> {
+                            throw wrongRow(row.getString(1), row.getLong(2), problem);
+                        }));
     }
 
     private BrokenArchiveException wrongRow(String kind, long position, String problem) {

@@ -71,11 +71,13 @@ final class CreditCheck {
     /** No id is billed twice in these files, which may be of many periods. A repeat that was reversed has the amount 0 there. */
     static void checkIdsDiffer(List<Path> files, Database database) {
         database.set("credits", Database.parquet(files));
-        database.query(
-                "SELECT max(number) FROM ${credits} WHERE amount_micros <> 0 GROUP BY credit_id HAVING count(*) > 1 LIMIT 1",
-                row -> {
-                    throw wrong("has credit " + row.getLong(1) + ", which repeats an earlier credit_id");
-                });
+        database.inParts(
+                "credit_id",
+                () -> database.query(
+                        "SELECT max(number) FROM ${credits} WHERE ${in_part} AND amount_micros <> 0 GROUP BY credit_id HAVING count(*) > 1 LIMIT 1",
+                        row -> {
+                            throw wrong("has credit " + row.getLong(1) + ", which repeats an earlier credit_id");
+                        }));
     }
 
     private static String rows(Export export) {

@@ -25,6 +25,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An exported period whose files are exactly those of its list of checksums, and have names that its seal allows. */
@@ -146,6 +147,15 @@ final class Export {
     /** SQL for the rows of one ledger shard's table. */
     String table(int shard, Table table) {
         return Database.parquet(parts(shard, table).stream().map(this::path).toList());
+    }
+
+    /** The same for all ledger shards. */
+    String table(Table table) {
+        return Database.parquet(IntStream.range(0, seal.ledgerShards().size())
+                .boxed()
+                .flatMap(shard -> parts(shard, table).stream())
+                .map(this::path)
+                .toList());
     }
 
     /** The other checks cover the contents of exactly these files. */

@@ -53,15 +53,17 @@ final class InvoiceCheck {
 
     /** Lines that repeat or bill nothing would leave every sum as it is. */
     private void checkLines(Database database) {
-        database.query("""
-                SELECT advertiser_id, ad_id FROM ${lines} GROUP BY advertiser_id, ad_id, service_period
+        database.inParts(
+                "advertiser_id, ad_id",
+                () -> database.query("""
+                SELECT advertiser_id, ad_id FROM ${lines} WHERE ${in_part} GROUP BY advertiser_id, ad_id, service_period
                 HAVING count(*) > 1 OR bool_or(clicks = 0 AND voided = 0 AND cost_micros = 0) LIMIT 1
                 """, row -> {
-            throw Export.wrong(
-                    shard,
-                    Table.LINES,
-                    "has a repeated or empty line for advertiser " + row.getLong(1) + ", ad " + row.getLong(2));
-        });
+                    throw Export.wrong(
+                            shard,
+                            Table.LINES,
+                            "has a repeated or empty line for advertiser " + row.getLong(1) + ", ad " + row.getLong(2));
+                }));
     }
 
     /** An advertiser who has an invoice in both periods carries the earlier one's total into the later one. */

@@ -33,19 +33,23 @@ final class ShapeCheck {
     private final Export export;
     private final Database database;
 
-    /** The database must be its own. */
-    ShapeCheck(Export export, Database database) {
+    /** The database is of no use for other checks afterwards. */
+    private ShapeCheck(Export export, Database database) {
         this.export = export;
         this.database = database;
         // The optimizer believes the very statistics that are in question.
         database.execute("PRAGMA disable_optimizer");
     }
 
-    void run() {
+    /** One for each file. */
+    static Checks of(Export export) {
+        Checks checks = new Checks();
         for (SegmentFiles.Kind kind : SegmentFiles.Kind.values()) {
-            checkEmpty(kind);
+            checks.add(database -> new ShapeCheck(export, database).checkEmpty(kind));
         }
-        export.forEachTable((table, shard) -> export.parts(shard, table).forEach(name -> checkPart(name, table)));
+        export.forEachTable((table, shard) -> export.parts(shard, table)
+                .forEach(name -> checks.add(database -> new ShapeCheck(export, database).checkPart(name, table))));
+        return checks;
     }
 
     /** An earlier release knew fewer columns. */

@@ -132,30 +132,13 @@ public final class Verifier {
     private Verified verify(Export export, KnownArchive known, Scratch scratch) {
         SealedPeriod seal = export.seal();
         CoverCheck.run(seal);
-        try (Database database = open(scratch)) {
-            new ShapeCheck(export, database).run();
-        }
+        ShapeCheck.of(export).run(limits, scratch);
         RecountCheck recount = new RecountCheck(export, most, scratch);
         long comparedRows = 0;
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
             comparedRows += checkClickShard(export, shard, recount, known, scratch);
         }
-        long first = seal.ledgerShards().getFirst().firstInvoiceNumber();
-        long invoices = 0;
-        try (Database database = open(scratch)) {
-            recount.compare(database);
-            CreditCheck.run(export, database);
-            for (int shard = 0; shard < seal.ledgerShards().size(); shard++) {
-                new ChainCheck(export, shard).run(database);
-                new InvoiceCheck(export, shard).run(database);
-                if (seal.commitsToTables()) {
-                    new InvoiceRootCheck(export, shard).run(database);
-                }
-                new EvidenceCheck(export, shard).run(database);
-                requireNumber(seal.ledgerShards().get(shard), first + invoices);
-                invoices += seal.ledgerShards().get(shard).invoices();
-            }
-        }
+        checkLedger(export, recount, scratch);
         return new Verified(
                 seal.period(),
                 export.sealHash(),
@@ -165,7 +148,9 @@ public final class Verifier {
                 seal.recount().attempts(),
                 seal.clicks(),
                 seal.costMicros(),
-                invoices,
+                seal.ledgerShards().stream()
+                        .mapToLong(SealedPeriod.LedgerShard::invoices)
+                        .sum(),
                 seal.recount().adjustments(),
                 seal.credits() == null ? 0 : seal.credits().count(),
                 seal.credits() == null ? BigInteger.ZERO : seal.credits().amountMicros(),
@@ -175,6 +160,29 @@ public final class Verifier {
                         .sum(),
                 comparedRows,
                 Objects.requireNonNullElse(seal.gaps(), List.of()));
+    }
+
+    private void checkLedger(Export export, RecountCheck recount, Scratch scratch) {
+        List<SealedPeriod.LedgerShard> shards = export.seal().ledgerShards();
+        Checks checks = new Checks();
+        checks.add(database -> CreditCheck.run(export, database));
+        try (Database database = open(scratch)) {
+            recount.compare(database);
+            for (int shard = 0; shard < shards.size(); shard++) {
+                ChainCheck.addTo(checks, export, shard, database);
+                checks.add(new InvoiceCheck(export, shard)::run);
+                if (export.seal().commitsToTables()) {
+                    checks.add(new InvoiceRootCheck(export, shard)::run);
+                }
+                checks.add(new EvidenceCheck(export, shard)::run);
+            }
+        }
+        checks.run(limits, scratch);
+        long number = shards.getFirst().firstInvoiceNumber();
+        for (SealedPeriod.LedgerShard shard : shards) {
+            requireNumber(shard, number);
+            number += shard.invoices();
+        }
     }
 
     /** Returns how many of its carried rows the earlier exports hold. */
