@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Sends days of the default traffic to one node, seals the last whole one, exports it and verifies it. Run it in a checkout.
 # Usage: day.sh FOLDER PORT SEED ATTEMPTS_A_SECOND DAYS SHARDS [SETTING=VALUE ...]
-# 5800 a second make 50 million a day. The export stays in FOLDER/export.
+# 5800 a second make 50 million a day. The export stays in FOLDER/export. With SEAL_ONLY=1 it ends after the seal's checks.
 set -euo pipefail
 folder=$1 port=$2 seed=$3 rate=$4 days=$5 shards=$6
 shift 6
@@ -32,7 +32,14 @@ trap './clickledger local down --dir "$folder/cluster" >/dev/null; rm -rf "$fold
 step load ./clickledger load --dir "$folder/cluster" --scenario day --scale 1 --rate "$rate" --duration $((24 * days))h --seed "$seed" --check 0 --request-size 1000
 step seal seal
 echo "seed $seed: $(grep -oE '"(attempts|adjustments)":[0-9]+' "$folder/seal.log" | xargs), failed recounts $(grep -c 'The recount of .* failed' "$folder/cluster/node-1/node.log")"
-[[ -z ${SEAL_ONLY:-} ]] || exit 0
+if [[ -n ${SEAL_ONLY:-} ]]; then
+  # The checks after a seal run on the threads of queries.
+  read -r pid _ <"$folder/cluster/node-1/pid" || true
+  ticks() { cat /proc/"$pid"/task/*/stat 2>/dev/null | awk '$2 ~ /^\(query/ {sum += $14 + $15} END {print sum}'; }
+  while before=$(ticks) && sleep 6 && (($(ticks) - before > 10)); do :; done
+  echo "seed $seed: threads of queries $(($(ticks) * 10)) ms"
+  exit
+fi
 step export ./clickledger export --dir "$folder/cluster" --period "$day" --out "$folder/export"
 ./clickledger local down --dir "$folder/cluster" >/dev/null
 step verify ./clickledger verify "$folder/export" --scratch "$folder"
