@@ -237,13 +237,19 @@ class ArchiveProtocolTest {
 
     @Test
     void anotherNodeWritesWhenTheWriterDies() {
-        Node first = leader();
-        first.crashWhen(step -> step.contains("wrote attempts-"));
-        fill(1);
+        world.group(SHARD).members().forEach(member -> inspector.await(SHARD, member, WHOLE, _ -> true));
 
-        inspector.await(SHARD, WHOLE, manifest -> manifest.segments().size() == 1);
-        assertThat(first.running()).isFalse();
-        assertThat(writers).startsWith(first.id()).hasSize(2);
+        archiveThoughTheWriterDies();
+
+        assertThat(writers).hasSize(2);
+    }
+
+    /** A replica that has yet to serve refuses to copy, and the next try is another writer's. */
+    @Test
+    void eachNodeWritesAtMostOnceWhenTheWriterDiesBeforeTheOthersServe() {
+        archiveThoughTheWriterDies();
+
+        assertThat(writers).hasSizeGreaterThan(1).doesNotHaveDuplicates();
     }
 
     @Test
@@ -415,6 +421,16 @@ class ArchiveProtocolTest {
         cannotFetch.clear();
         assertThat(time.runUntil(() -> !leaving.disk().has(file), 90_000)).isTrue();
         assertThat(successor.disk().has(file)).isTrue();
+    }
+
+    private void archiveThoughTheWriterDies() {
+        Node first = leader();
+        first.crashWhen(step -> step.contains("wrote attempts-"));
+        fill(1);
+
+        inspector.await(SHARD, WHOLE, manifest -> manifest.segments().size() == 1);
+        assertThat(first.running()).isFalse();
+        assertThat(writers).startsWith(first.id());
     }
 
     private static boolean names(Member member, FileRef file) {
