@@ -26,10 +26,10 @@ import tools.jackson.databind.node.MissingNode;
 
 /** A Kafka broker, a Connect worker with the packaged plugin, and three nodes: each a process on loopback. */
 final class Stack implements AutoCloseable {
-    /** Below the system tests' ports and those of outgoing connections, so a killed process finds its own free again. */
-    private static final int FIRST_PORT = 19_500;
+    /** Between the system tests' ports and those of outgoing connections, so a killed process finds its own free again. */
+    private static final int FIRST_PORT = 7500;
 
-    private static final int END_PORT = 20_000;
+    private static final int END_PORT = 8000;
     private static final int BLOCK_PORTS = 100;
     private static final Path THIS_JDK = Path.of(System.getProperty("java.home"));
     private static final Path KAFKA_CLASSPATH = Path.of("target/kafka-classpath");

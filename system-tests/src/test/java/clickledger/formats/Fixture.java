@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
@@ -37,7 +39,9 @@ final class Fixture {
             }
         }
         LocalCluster cluster = LocalCluster.open(folder);
-        String address = "127.0.0.1:" + Ports.free() / 100 + "$1";
+        int port = Ports.free();
+        Function<MatchResult, String> address =
+                old -> "127.0.0.1:%05d".formatted(port + Integer.parseInt(old.group(1)));
         for (LocalNode node : cluster.nodes()) {
             Path settings = node.configDir().resolve("node.properties");
             Files.writeString(
@@ -62,8 +66,8 @@ final class Fixture {
         return content;
     }
 
-    /** The old and the new ports all have five digits, so nothing in a file moves. */
-    private static void readdress(LocalNode node, String address) throws IOException {
+    /** The old and the new ports are all written with five digits, so nothing in a file moves. */
+    private static void readdress(LocalNode node, Function<MatchResult, String> address) throws IOException {
         for (String name : ADDRESS_BOOKS) {
             Path file = node.directory().resolve(name);
             if (Files.exists(file)) {

@@ -2,6 +2,7 @@ package clickledger.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.testkit.PortBlock;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.RepeatedTest;
@@ -19,7 +20,7 @@ class PortsTest {
     void aBlockWhoseNodesAreDownGoesToNoOtherTest() throws IOException {
         int own = Ports.free();
 
-        for (int other = 0; other < 2 * Ports.BLOCKS; other++) {
+        for (int other = 0; other < 2 * PortBlock.MOST; other++) {
             try (var _ = Ports.Owner.begin()) {
                 assertThat(Ports.free()).isNotIn(own, ofClass);
             }
@@ -29,7 +30,7 @@ class PortsTest {
     }
 
     /** Together these take more blocks than there are. */
-    @RepeatedTest(Ports.BLOCKS / 4 + 1)
+    @RepeatedTest(PortBlock.MOST / 4 + 1)
     void aTestGivesItsBlocksBack() throws IOException {
         for (int block = 0; block < 4; block++) {
             assertThat(Ports.free()).isNotEqualTo(ofClass);

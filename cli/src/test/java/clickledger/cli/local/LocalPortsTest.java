@@ -2,6 +2,7 @@ package clickledger.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.testkit.PortBlock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -9,30 +10,32 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class LocalPortsTest {
-    /** Below the ports of the system tests and of outgoing connections. */
-    private static final int FROM = 18_300;
+    @AutoClose
+    private final PortBlock block = PortBlock.take();
+
+    private final int port = block.first();
+
+    LocalPortsTest() throws IOException {}
 
     @Test
     void aPortThatIsListenedOnIsTaken() throws IOException {
-        int port = LocalPorts.freePort(FROM + 500, 3);
         try (ServerSocket other = new ServerSocket(LocalPorts.peerPort(port, 2), 1, InetAddress.getLoopbackAddress())) {
             assertThat(LocalPorts.takenPort(port, 3)).hasValue(other.getLocalPort());
+            assertThat(LocalPorts.freePort(port, 3)).isGreaterThan(port);
         }
     }
 
     @Test
     void aLookDoesNotTakeThePortWhileProcessesAreStarted() throws Exception {
-        staysFreeBeside(
-                LocalPorts.freePort(FROM, 3),
-                () -> new ProcessBuilder("true").start().waitFor());
+        staysFreeBeside(port, () -> new ProcessBuilder("true").start().waitFor());
     }
 
     @Test
     void norFromAnotherWhoLooks() throws Exception {
-        int port = LocalPorts.freePort(FROM, 3);
         staysFreeBeside(port, () -> LocalPorts.takenPort(port, 3));
     }
 
