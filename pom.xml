@@ -157,11 +157,10 @@
         <skip.system>true</skip.system>
       </properties>
     </profile>
+    <!-- The README's command: the unit tests that are not tagged slow, and those of the other suites that are tagged fast. -->
     <profile>
       <id>fast</id>
       <properties>
-        <skip.simulation>true</skip.simulation>
-        <skip.system>true</skip.system>
         <excludedGroups>slow</excludedGroups>
         <test.forks>2</test.forks>
         <test.jvm>-Xmx3g -XX:TieredStopAtLevel=1</test.jvm>

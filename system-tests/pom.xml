@@ -57,6 +57,13 @@
   </dependencies>
 
   <profiles>
+    <profile>
+      <id>fast</id>
+      <properties>
+        <groups>fast</groups>
+        <failIfNoTests>true</failIfNoTests>
+      </properties>
+    </profile>
     <!-- Mutation testing runs here because this module sees all the others. Name one area's profile with it. -->
     <profile>
       <id>pit</id>

@@ -35,7 +35,7 @@ class BucketBackupTest {
                 .anyMatch(failure -> failure.contains("the bucket doesn't answer"));
     }
 
-    private static final class Run {
+    static final class Run {
         private final Schedule schedule;
         private final SplittableRandom random;
         private final SimulatedDisk disk;

@@ -95,7 +95,7 @@ class FraudRulesTest {
         return click.source() + " " + click.advertiserId() + " " + click.adId() + " " + click.eventTimeMs() / MINUTE_MS;
     }
 
-    private static final class Run {
+    static final class Run {
         private final Scheduler scheduler;
         private final SplittableRandom random;
         private final World world;

@@ -53,7 +53,7 @@ class LogRecoveryTest {
                 seed -> new Run(seed).cutAllPowerAmidWrites());
     }
 
-    private static final class Run {
+    static final class Run {
         private final Scheduler scheduler;
         private final World world;
         private final List<Long> confirmed = new ArrayList<>();

@@ -53,7 +53,7 @@ class OffloadSimulationTest {
                 .anyMatch(failure -> failure.contains("the bucket doesn't answer"));
     }
 
-    private static List<String> runWithFaults(long seed) {
+    static List<String> runWithFaults(long seed) {
         OffloadScript run = new OffloadScript(seed, Setup.draw(seed));
         run.age(40);
         AtomicBoolean paused = new AtomicBoolean();

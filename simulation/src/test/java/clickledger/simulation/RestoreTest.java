@@ -109,9 +109,9 @@ class RestoreTest {
         assertThat(new BackupAudit(disk).lacking()).isEmpty();
     }
 
-    private record Outcome(int misfits, int powerCuts, int pruned, int births) {}
+    record Outcome(int misfits, int powerCuts, int pruned, int births) {}
 
-    private static final class Run {
+    static final class Run {
         private final long seed;
         private final boolean grows;
         private final Schedule old;

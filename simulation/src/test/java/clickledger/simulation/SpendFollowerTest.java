@@ -33,7 +33,7 @@ class SpendFollowerTest {
     }
 
     /** Returns how many totals the followers were told. */
-    private static int run(long seed) {
+    static int run(long seed) {
         Schedule schedule = new Schedule(seed);
         World world = schedule.world();
         List<Follower> followers = new ArrayList<>();

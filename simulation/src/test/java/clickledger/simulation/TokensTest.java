@@ -76,7 +76,7 @@ class TokensTest {
         }
     }
 
-    private static final class Run {
+    static final class Run {
         private final Scheduler scheduler;
         private final SplittableRandom random;
         private final World world;

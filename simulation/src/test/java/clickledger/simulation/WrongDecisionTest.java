@@ -69,7 +69,7 @@ class WrongDecisionTest {
         return FAULTS[seed % FAULTS.length];
     }
 
-    private static final class Run {
+    static final class Run {
         private static final ShardId SHARD = ShardId.click(0);
         private static final int WRONG_NODE = 2;
         private static final int FAULTY_DAYS = 3;

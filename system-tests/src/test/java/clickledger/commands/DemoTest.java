@@ -7,9 +7,11 @@ import clickledger.support.Command;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("fast")
 class DemoTest {
     @Test
     void survivesAKilledNodeSealsTheExactTotalAndCleansUp(@TempDir Path directory) throws IOException {
