@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.archive.DayRebuild;
 import clickledger.core.io.FileStore;
@@ -52,6 +53,14 @@ class LayeringTest {
             | java\\.util\\.concurrent\\.Completable\\w+\\.(\\w+Async|delayedExecutor)\\((?!.*Executor).*
             | .*\\.parallel(Stream|Sort)?\\(.*
             """, Pattern.COMMENTS);
+
+    private static final Pattern NEW_THREADS = Pattern.compile("""
+            java\\.util\\.concurrent\\.(Executors\\.new|\\w*ThreadPoolExecutor\\.<init>).*
+            | java\\.lang\\.Thread(\\$Builder.*\\.start|\\.startVirtualThread)\\(.*
+            | .*\\.NodeThreads\\.perTask\\(.*
+            """, Pattern.COMMENTS);
+
+    private static final Pattern OWNING = Pattern.compile(".*\\.NodeThreads\\.own\\(.*");
 
     @Test
     void eachModuleUsesOnlyThoseBelowIt() {
@@ -133,6 +142,23 @@ class LayeringTest {
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
                 .check(PRODUCT);
+    }
+
+    /** Or a node that has been closed could go on writing. The exceptions are the process's, a command's, or read one piece of an open file. */
+    @Test
+    void aNodeKnowsThePoolsAndThreadsOfItsParts() {
+        assertThat(PRODUCT.stream()
+                        .filter(type -> type.getName().matches("clickledger\\.(cluster|server)\\..*"))
+                        .filter(type -> calls(type, NEW_THREADS) && !calls(type, OWNING))
+                        .map(JavaClass::getSimpleName))
+                .as("the classes that must give their pools to NodeThreads.own")
+                .isSubsetOf("NodeThreads", "GivingWay", "RenderPool", "Restore", "SourcesCsv");
+    }
+
+    private static boolean calls(JavaClass type, Pattern target) {
+        return type.getAccessesFromSelf().stream()
+                .anyMatch(access ->
+                        target.matcher(access.getTarget().getFullName()).matches());
     }
 
     @Test

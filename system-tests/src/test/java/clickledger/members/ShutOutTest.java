@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.server.node.Node;
 import clickledger.support.Command;
-import clickledger.support.EmbeddedNode;
 import clickledger.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,13 +25,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the operations page on a cluster from {@code init}, whose nodes run in this JVM. */
 class ShutOutTest {
-    private final Map<String, EmbeddedNode> running = new HashMap<>();
+    private final Map<String, Node> running = new HashMap<>();
     private Path home;
     private int port;
 
     @AfterEach
     void stopAll() {
-        running.values().forEach(EmbeddedNode::close);
+        running.values().forEach(Node::close);
     }
 
     @Test
@@ -165,7 +164,7 @@ class ShutOutTest {
         for (String folder : folders) {
             Path settings = home.resolve(folder).resolve(NodeConfig.SETTINGS_FILE);
             Files.writeString(settings, Files.readString(settings).replace("0.0.0.0", "127.0.0.1"));
-            running.put(folder, new EmbeddedNode(NodeConfig.read(home.resolve(folder)), Node.Environment.REAL));
+            running.put(folder, Node.start(NodeConfig.read(home.resolve(folder)), Node.Environment.REAL));
         }
     }
 

@@ -23,7 +23,7 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     private final LocalCluster local;
     private final Node.Environment environment;
-    private final SortedMap<Integer, EmbeddedNode> running = new TreeMap<>();
+    private final SortedMap<Integer, Node> running = new TreeMap<>();
     private final ClickLedgerClient client;
 
     public EmbeddedCluster(Path directory, Instant now, Map<String, String> settings, Node.Environment environment)
@@ -48,7 +48,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                     .until(() -> local.nodes().stream().allMatch(LocalCluster::isReady));
             client = ClusterOptions.of(local.directory()).client().open();
         } catch (IOException | RuntimeException e) {
-            running.values().forEach(EmbeddedNode::close);
+            running.values().forEach(Node::close);
             throw e;
         }
     }
@@ -66,7 +66,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     public void start(int id) throws IOException {
-        running.put(id, new EmbeddedNode(config(id), environment));
+        running.put(id, Node.start(config(id), environment));
     }
 
     public void stop(int id) {
@@ -85,6 +85,6 @@ public final class EmbeddedCluster implements AutoCloseable {
     @Override
     public void close() {
         client.close();
-        running.values().forEach(EmbeddedNode::close);
+        running.values().forEach(Node::close);
     }
 }

@@ -53,7 +53,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
         GivingWay.start();
         Runnable stop = () -> {
-            node.close();
+            // The process's exit ends the threads that are left.
+            var _ = node.stop();
             log.drain();
         };
         Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));

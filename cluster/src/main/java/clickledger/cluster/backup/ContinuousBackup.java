@@ -4,6 +4,8 @@ import clickledger.cluster.config.BucketUrl;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.machine.NodeThreads;
+import clickledger.cluster.machine.Waits;
 import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.Transport;
 import clickledger.core.backup.Snapshot;
@@ -118,7 +120,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 MOST_TURNS_WAITED);
         ContinuousBackup backup = new ContinuousBackup(config, new BackupLocation.Bucket(url), shards, duty);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(backup.report()));
-        Thread.ofPlatform().name("backup").daemon().start(backup::run);
+        NodeThreads.own(NodeThreads.perTask("backup")).execute(backup::run);
         return backup;
     }
 
@@ -174,12 +176,11 @@ public final class ContinuousBackup implements AutoCloseable {
         List<Integer> others = duty.otherNodes().get();
         Map<Integer, Boolean> answers = new ConcurrentHashMap<>();
         source.await(patience, () -> {
-            Futures.each(
-                            others,
-                            node -> shards.callNode(node, new Read(), ASK_TIMEOUT_MS)
-                                    .thenAccept(report -> answers.put(node, report.isTaking()))
-                                    .exceptionally(_ -> null))
-                    .join();
+            Waits.result(Futures.each(
+                    others,
+                    node -> shards.callNode(node, new Read(), ASK_TIMEOUT_MS)
+                            .thenAccept(report -> answers.put(node, report.isTaking()))
+                            .exceptionally(_ -> null)));
             return answers.containsValue(true) || answers.size() == others.size();
         });
         return answers.containsValue(true);
@@ -200,7 +201,7 @@ public final class ContinuousBackup implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             String reason = String.valueOf(
                     (e instanceof UncheckedIOException && e.getCause() != null ? e.getCause() : e).getMessage());
-            if (failure == null) {
+            if (failure == null && !closed) {
                 LOG.warn("cannot back up: {}", reason);
             }
             failure = reason;

@@ -1,5 +1,6 @@
 package clickledger.cluster.backup;
 
+import clickledger.cluster.machine.Waits;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Refusal;
@@ -36,7 +37,7 @@ public final class NodeBackupSource extends ShardsBackupSource {
     protected <R> R once(CompletableFuture<R> call) {
         requireDuty();
         try {
-            return call.join();
+            return Waits.result(call);
         } catch (CompletionException e) {
             throw Refusal.of(e);
         }

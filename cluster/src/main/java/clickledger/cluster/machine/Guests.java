@@ -37,7 +37,7 @@ final class Guests {
     static Guests of(SocketLoop loop) {
         Guests guests = new Guests(loop);
         loop.host(guests);
-        Thread.ofPlatform().name("loop-watch").daemon().start(guests::watch);
+        NodeThreads.own(NodeThreads.perTask("loop-watch")).execute(guests::watch);
         return guests;
     }
 

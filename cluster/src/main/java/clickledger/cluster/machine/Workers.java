@@ -30,12 +30,12 @@ record Workers(
     static Workers create() {
         int cores = Runtime.getRuntime().availableProcessors();
         return new Workers(
-                Executors.newCachedThreadPool(LoopThread.factory("replica")),
+                NodeThreads.own(Executors.newCachedThreadPool(LoopThread.factory("replica"))),
                 bounded(named("background"), Math.max(4, cores), 65_536),
                 bounded(forUsers("query"), Math.max(24, cores), 4096),
                 bounded(forUsers("search"), Math.max(4, cores), 4096),
                 bounded(named("decoder"), Math.max(4, cores), 65_536),
-                Executors.newCachedThreadPool(LoopThread.factory("blocking")));
+                NodeThreads.own(Executors.newCachedThreadPool(LoopThread.factory("blocking"))));
     }
 
     /** Interrupts nothing, since an interrupt closes the file channels that other threads use. */
@@ -63,6 +63,6 @@ record Workers(
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(maxWaiting), factory);
         pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return NodeThreads.own(pool);
     }
 }

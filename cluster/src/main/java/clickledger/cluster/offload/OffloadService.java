@@ -5,6 +5,7 @@ import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadTier;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.ledger.shard.LedgerLimits;
@@ -107,8 +108,8 @@ public final class OffloadService implements AutoCloseable {
         OffloadService service = new OffloadService(config, tier, shards, leads);
         transport.serve(Read.class, (_, _) -> CompletableFuture.completedFuture(service.report()));
         if (!tier.stores().each().isEmpty()) {
-            Thread.ofPlatform().name("offload-look").daemon().start(() -> service.looks.repeat(service::look));
-            Thread.ofPlatform().name("offload").daemon().start(() -> service.offloads.repeat(service::offload));
+            NodeThreads.own(NodeThreads.perTask("offload-look")).execute(() -> service.looks.repeat(service::look));
+            NodeThreads.own(NodeThreads.perTask("offload")).execute(() -> service.offloads.repeat(service::offload));
         }
         return service;
     }
@@ -189,7 +190,7 @@ public final class OffloadService implements AutoCloseable {
             } catch (CancellationException _) {
                 return false;
             } catch (IOException | RuntimeException e) {
-                if (failure == null) {
+                if (failure == null && !closed) {
                     LOG.warn("{}: {}", warning, e.getMessage());
                 }
                 failure = String.valueOf(e.getMessage());

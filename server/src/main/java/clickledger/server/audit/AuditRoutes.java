@@ -1,5 +1,6 @@
 package clickledger.server.audit;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -42,7 +43,7 @@ public final class AuditRoutes {
     private static final int FORMATTING_THREADS = 2;
     private static final int MAX_WAITING_PAGES = 64;
 
-    private final ThreadPoolExecutor formatting = new ThreadPoolExecutor(
+    private final ThreadPoolExecutor formatting = NodeThreads.own(new ThreadPoolExecutor(
             FORMATTING_THREADS,
             FORMATTING_THREADS,
             1,
@@ -51,7 +52,7 @@ public final class AuditRoutes {
             Thread.ofPlatform().name("export-", 0).daemon().factory(),
             (_, _) -> {
                 throw new Refusal(Refusal.Code.OVERLOADED, "too many pages are being exported; ask again soon");
-            });
+            }));
     private final NodeServices node;
     private final SealCache seals;
 

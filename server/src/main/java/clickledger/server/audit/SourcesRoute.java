@@ -1,5 +1,7 @@
 package clickledger.server.audit;
 
+import clickledger.cluster.machine.NodeThreads;
+import clickledger.cluster.machine.Waits;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
@@ -24,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -40,6 +43,7 @@ public final class SourcesRoute {
     private static final int SMALL_READS_IN_FREE_SPACE = 4 * MAX_READS;
 
     private final Semaphore reads = new Semaphore(MAX_READS);
+    private final Executor threads = NodeThreads.own(NodeThreads.perTask("export-sources"));
 
     /** Held for all that takes memory or room on the disk, but for no wait for a replica. */
     private final Object turn = new Object();
@@ -67,12 +71,7 @@ public final class SourcesRoute {
     private CompletableFuture<Reply> sources(Call call) {
         int period = call.period("period");
         return seals.of(period)
-                .thenApplyAsync(
-                        seal -> download(call, seal),
-                        task -> Thread.ofPlatform()
-                                .name("export-sources")
-                                .daemon()
-                                .start(task))
+                .thenApplyAsync(seal -> download(call, seal), threads)
                 .thenCompose(file -> file.attachment(Csv.CONTENT_TYPE, BillingCalendar.name(period) + "-sources.csv"));
     }
 
@@ -131,9 +130,9 @@ public final class SourcesRoute {
             ArchiveDownload download =
                     new ArchiveDownload(node.shards(), shard, file.ref().name());
             try (OutputStream out = Files.newOutputStream(target)) {
-                for (byte[] piece = download.first(copy).join();
+                for (byte[] piece = Waits.result(download.first(copy));
                         piece.length > 0;
-                        piece = download.next().join()) {
+                        piece = Waits.result(download.next())) {
                     beforeWriting.accept(piece.length);
                     out.write(piece);
                 }

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.machine.SharedBuffer;
 import clickledger.cluster.machine.SocketLoop;
 import io.netty.bootstrap.ServerBootstrap;
@@ -190,12 +191,12 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private static ExecutorService pool(String name, int maxWaiting) {
-        return new ThreadPoolExecutor(
+        return NodeThreads.own(new ThreadPoolExecutor(
                 THREADS,
                 THREADS,
                 0,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(maxWaiting),
-                Thread.ofPlatform().name(name, 0).daemon().factory());
+                Thread.ofPlatform().name(name, 0).daemon().factory()));
     }
 }

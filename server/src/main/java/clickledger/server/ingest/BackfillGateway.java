@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.clicks.PreviewBackfill;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
@@ -57,13 +58,13 @@ public final class BackfillGateway {
     private final AtomicLong bytesUnderWay = new AtomicLong();
 
     /** Admission bounds the queue. */
-    private final Executor thread = new ThreadPoolExecutor(
+    private final Executor thread = NodeThreads.own(new ThreadPoolExecutor(
             0,
             1,
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("backfill").daemon().factory());
+            Thread.ofPlatform().name("backfill").daemon().factory()));
 
     /** What sending would answer. The cost is that of the clicks that would be accepted. */
     record BackfillPreview(@JsonUnwrapped WriteAnswer answer, BigInteger costMicros, List<MatchedRule> rules) {}

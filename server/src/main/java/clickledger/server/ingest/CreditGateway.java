@@ -2,6 +2,7 @@ package clickledger.server.ingest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.replica.Refusal;
@@ -51,13 +52,13 @@ public final class CreditGateway {
     private final AtomicLong bytesUnderWay = new AtomicLong();
 
     /** Each request has one task at a time, so admission bounds the queue. */
-    private final Executor thread = new ThreadPoolExecutor(
+    private final Executor thread = NodeThreads.own(new ThreadPoolExecutor(
             0,
             1,
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("credits").daemon().factory());
+            Thread.ofPlatform().name("credits").daemon().factory()));
 
     /** What {@link CreditReader} takes, for the API description. */
     record CreditItem(

@@ -13,6 +13,7 @@ import clickledger.cluster.identity.DataFolder;
 import clickledger.cluster.identity.DiskLabel;
 import clickledger.cluster.machine.LocalDisk;
 import clickledger.cluster.machine.LocalMachine;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.members.ReleaseReport;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.migration.FolderMigration;
@@ -39,14 +40,18 @@ import clickledger.server.recount.IndexLoans;
 import clickledger.server.recount.RecountService;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +62,15 @@ public final class Node implements AutoCloseable {
 
     private static final long STOP_MS = 10_000;
 
+    private static final Duration END_LIMIT = Duration.ofMinutes(2);
+
     private final Deque<AutoCloseable> started = new ArrayDeque<>();
+
+    /** Held until the last thread has ended, so that none writes under the next start. */
+    private final Deque<AutoCloseable> locks = new ArrayDeque<>();
+
+    private final NodeThreads threads = new NodeThreads();
+    private @Nullable CompletableFuture<Void> ended;
 
     /** What a node takes from outside besides its configuration. */
     public record Environment(InstantSource wallClock, BiFunction<NodeConfig, ShardId, Replica.Factory> replicas) {
@@ -70,20 +83,46 @@ public final class Node implements AutoCloseable {
     public static Node start(NodeConfig config, Environment environment) throws IOException {
         Node node = new Node();
         try {
-            node.startParts(config, environment);
+            node.threads.during(() -> node.startParts(config, environment));
         } catch (IOException | RuntimeException e) {
-            node.close();
-            throw e;
+            try (node) {
+                throw e;
+            }
         }
         return node;
     }
 
-    /** It first says that it is not ready, passes its leads on, and answers the requests that it has. */
+    /**
+     * It first says that it is not ready, passes its leads on, and answers the requests that it has. Once this returns, the process may exit.
+     *
+     * @return completes when the node's last thread has ended, and its folders are free. A disk that hangs can put that off for ever.
+     */
+    public synchronized CompletableFuture<Void> stop() {
+        if (ended == null) {
+            closeAll(started);
+            ended = threads.end().thenRun(() -> closeAll(locks));
+        }
+        return ended;
+    }
+
+    /**
+     * Stops the node, and waits for its end.
+     *
+     * @throws IllegalStateException if some thread goes on. The folders then stay locked until it ends.
+     */
     @Override
-    public synchronized void close() {
-        while (!started.isEmpty()) {
+    public void close() {
+        try {
+            stop().copy().orTimeout(END_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException e) {
+            throw new IllegalStateException("the node has stopped, but threads of " + threads.busy() + " go on", e);
+        }
+    }
+
+    private static void closeAll(Deque<AutoCloseable> parts) {
+        while (!parts.isEmpty()) {
             try {
-                started.pop().close();
+                parts.pop().close();
             } catch (Exception e) {
                 LOG.warn("a part of the node did not stop cleanly", e);
             }
@@ -91,8 +130,8 @@ public final class Node implements AutoCloseable {
     }
 
     private void startParts(NodeConfig config, Environment environment) throws IOException {
-        own(StateFolder.lock(config));
-        own(DataFolder.take(config, data -> {
+        locks.push(StateFolder.lock(config));
+        locks.push(DataFolder.take(config, data -> {
             DiskLabel.requireOwn(config, data);
             StateFolder.enter(config);
             FolderMigration.run(config, new LocalDisk(config.stateDir()), data);
@@ -116,8 +155,8 @@ public final class Node implements AutoCloseable {
                 OffloadStores.of(config.settings()),
                 machine.data(),
                 config.settings(),
-                Executors.newCachedThreadPool(
-                        Thread.ofPlatform().name("bucket-", 0).daemon().factory()));
+                NodeThreads.own(Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("bucket-", 0).daemon().factory())));
         Replication replication = Replication.start(
                 config,
                 machine,

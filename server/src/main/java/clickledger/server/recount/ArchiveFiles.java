@@ -1,5 +1,6 @@
 package clickledger.server.recount;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.replica.Refusal;
@@ -12,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 
 /** Hands out pieces of this node's archive files, for export. The receiver checks the whole file's hash. */
@@ -35,10 +38,9 @@ public final class ArchiveFiles {
     private ArchiveFiles() {}
 
     static void serve(Transport transport, LocalArchives archives) {
+        Executor reads = NodeThreads.own(Executors.newVirtualThreadPerTaskExecutor());
         transport.serve(
-                ReadPiece.class,
-                (_, request) ->
-                        CompletableFuture.supplyAsync(() -> read(archives, request), Thread::startVirtualThread));
+                ReadPiece.class, (_, request) -> CompletableFuture.supplyAsync(() -> read(archives, request), reads));
     }
 
     private static Piece read(LocalArchives archives, ReadPiece request) {

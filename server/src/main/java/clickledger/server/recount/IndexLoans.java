@@ -1,5 +1,7 @@
 package clickledger.server.recount;
 
+import clickledger.cluster.machine.NodeThreads;
+import clickledger.cluster.machine.Waits;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
@@ -12,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -45,9 +49,8 @@ public final class IndexLoans {
         this.transport = transport;
         this.nodes = nodes;
         Path folder = scratch.resolve(ShardRecount.INDEXES);
-        transport.serve(
-                Read.class,
-                (_, request) -> CompletableFuture.supplyAsync(() -> read(folder, request), Thread::startVirtualThread));
+        Executor reads = NodeThreads.own(Executors.newVirtualThreadPerTaskExecutor());
+        transport.serve(Read.class, (_, request) -> CompletableFuture.supplyAsync(() -> read(folder, request), reads));
     }
 
     /** A node that has a replica of the shard is no lender. It can recount that itself, and its second opinion would share the index. */
@@ -62,7 +65,7 @@ public final class IndexLoans {
 
     private byte[] ask(int node, Read request) throws IOException {
         try {
-            return transport.call(node, request, TIMEOUT_MS).join().bytes();
+            return Waits.result(transport.call(node, request, TIMEOUT_MS)).bytes();
         } catch (CompletionException e) {
             throw new IOException(
                     "node " + node + " lends no index: " + Refusal.of(e).getMessage());

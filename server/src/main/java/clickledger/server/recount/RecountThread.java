@@ -2,6 +2,7 @@ package clickledger.server.recount;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.replica.Refusal;
 import clickledger.recount.RecountProgress;
 import java.time.Duration;
@@ -29,8 +30,8 @@ final class RecountThread implements AutoCloseable {
     private final ThreadPoolExecutor worker;
 
     /** A look may block with the worker, so it has a thread of its own. */
-    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("headway").daemon().factory());
+    private final ScheduledExecutorService watcher = NodeThreads.own(Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("headway").daemon().factory()));
 
     /** Null while the worker is idle. */
     private volatile @Nullable RecountProgress headway;
@@ -44,13 +45,13 @@ final class RecountThread implements AutoCloseable {
     /** @param name GivingWay knows those that begin with "recount". A nice value can't be taken back, and would starve it on a busy machine. */
     RecountThread(String name, int maxWaiting, Duration patience) {
         this.patience = patience;
-        worker = new ThreadPoolExecutor(
+        worker = NodeThreads.own(new ThreadPoolExecutor(
                 1,
                 1,
                 0,
                 NANOSECONDS,
                 new ArrayBlockingQueue<>(maxWaiting),
-                Thread.ofPlatform().name(name).daemon().factory());
+                Thread.ofPlatform().name(name).daemon().factory()));
         // Otherwise it would inherit the nice value of the thread that gives it its first task.
         worker.prestartCoreThread();
         long pauseNanos = patience.toNanos() / LOOKS_A_PATIENCE;

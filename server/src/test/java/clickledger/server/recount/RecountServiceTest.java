@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import clickledger.cluster.machine.LowPriorityThreads;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
@@ -88,7 +89,7 @@ class RecountServiceTest {
     private volatile BooleanSupplier isWarming = () -> false;
     private volatile Function<String, List<IndexLenders.Lender>> lenders = _ -> List.of();
     private volatile long archivedThroughMs = CUT_MS;
-    private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+    private final NodeThreads threads = new NodeThreads();
     private DiskFileStore store;
     private RecountService service;
     private Path scratch;
@@ -97,8 +98,8 @@ class RecountServiceTest {
     void start(@TempDir Path folder) {
         store = new DiskFileStore(folder.resolve("archive"));
         scratch = folder.resolve("scratch");
-        service = new RecountService(
-                spec(START_MS - 2000 * DAY_MS, 0), new Archives(), new Limits(1, 1 << 28, 1 << 28), scratch);
+        startService(() -> new RecountService(
+                spec(START_MS - 2000 * DAY_MS, 0), new Archives(), new Limits(1, 1 << 28, 1 << 28), scratch));
     }
 
     @AfterEach
@@ -107,13 +108,14 @@ class RecountServiceTest {
         store.close();
     }
 
-    /** As the end of a node's process does. Closing only interrupts the threads, and until they end they write and delete working files. */
+    private void startService(Supplier<RecountService> start) {
+        assertThatCode(() -> threads.during(() -> service = start.get())).doesNotThrowAnyException();
+    }
+
+    /** As a node does. Closing only interrupts the threads, and until they end they write and delete working files. */
     private void endService() {
         service.close();
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> Thread.getAllStackTraces().keySet().stream()
-                        .filter(thread -> thread.getName().startsWith("recount"))
-                        .allMatch(earlierThreads::contains));
+        assertThat(threads.end()).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test
@@ -547,12 +549,12 @@ class RecountServiceTest {
 
     private void beImpatient() {
         endService();
-        service = new RecountService(
+        startService(() -> new RecountService(
                 spec(START_MS - DAY_MS, 0),
                 new Archives(),
                 new Limits(1, 1 << 28, 1 << 28),
                 store.directory().resolveSibling("scratch"),
-                Duration.ofSeconds(1));
+                Duration.ofSeconds(1)));
     }
 
     static ClusterSpec spec(long createdAtMs, long graceMs) {
@@ -635,11 +637,11 @@ class RecountServiceTest {
 
     private void moveToTheChildsNode() {
         endService();
-        service = new RecountService(
+        startService(() -> new RecountService(
                 spec(START_MS - 2000 * DAY_MS, 0),
                 new Archives(),
                 new Limits(1, 1 << 28, 1 << 28),
-                scratch.resolveSibling("child"));
+                scratch.resolveSibling("child")));
     }
 
     private Recounting.Result result() {

@@ -3,6 +3,7 @@ package clickledger.cluster.files.cold;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.machine.LocalDisk;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.net.ReplicaHost;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -36,8 +37,8 @@ public final class Retention implements AutoCloseable {
     private static final long CHECK_MS = 1000;
     private static final long TIMEOUT_MS = 5000;
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("retention").daemon().factory());
+    private final ScheduledExecutorService thread = NodeThreads.own(Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("retention").daemon().factory()));
     private final NodeConfig config;
     private final ClusterSpec spec;
     private final long hotMs;

@@ -2,6 +2,7 @@ package clickledger.server.admin.auth;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.replica.Done;
 import clickledger.server.http.Authenticator;
 import clickledger.server.http.Caller;
@@ -40,16 +41,16 @@ public final class SignedTokens implements Authenticator, AutoCloseable {
     private final Authenticator ordinary;
 
     /** Anybody can send a false token, so checks get one thread, and none that takes clicks. */
-    private final ExecutorService checks = new ThreadPoolExecutor(
+    private final ExecutorService checks = NodeThreads.own(new ThreadPoolExecutor(
             1,
             1,
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_WAITING_CHECKS),
-            Thread.ofPlatform().name("signed-tokens").daemon().factory());
+            Thread.ofPlatform().name("signed-tokens").daemon().factory()));
 
-    private final ScheduledExecutorService fileWatch = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("portal-keys").daemon().factory());
+    private final ScheduledExecutorService fileWatch = NodeThreads.own(Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("portal-keys").daemon().factory()));
 
     /** Null while the file is unusable, since whoever changed it may have meant to remove a key. */
     private volatile @Nullable PortalKeys keys;

@@ -1,6 +1,7 @@
 package clickledger.server.admin.auth;
 
 import clickledger.cluster.machine.Elapsed;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.replica.Done;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -14,10 +15,10 @@ import java.util.concurrent.TimeUnit;
 final class TokenThread implements TokenCache.Worker {
     private static final long DISK_PATIENCE_S = 2;
 
-    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("tokens").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-    private final ExecutorService disk = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("tokens-disk").daemon().factory());
+    private final ScheduledExecutorService thread = NodeThreads.own(new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("tokens").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy()));
+    private final ExecutorService disk = NodeThreads.own(Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("tokens-disk").daemon().factory()));
 
     @Override
     public void execute(Runnable task) {

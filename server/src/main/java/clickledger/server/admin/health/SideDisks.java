@@ -2,6 +2,7 @@ package clickledger.server.admin.health;
 
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.machine.NodeThreads;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
@@ -27,8 +28,8 @@ public final class SideDisks implements AutoCloseable {
     /** A cold disk is low at {@code disk.reserve}, or at this share of its size if that is less. */
     private static final int SMALL_DISK_DIVISOR = 20;
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("side-disks").daemon().factory());
+    private final ScheduledExecutorService thread = NodeThreads.own(Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("side-disks").daemon().factory()));
     private final Path stateDir;
     private final Path coldDir;
     private final long reserveBytes;
