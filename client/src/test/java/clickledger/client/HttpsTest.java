@@ -91,7 +91,7 @@ class HttpsTest {
     @Test
     void refusesAnUnknownAuthority() {
         try (ClickLedgerClient client = to("127.0.0.1").open()) {
-            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("certification path");
+            assertThatThrownBy(() -> client.get("/v1/status")).hasMessageContaining("is not trusted here");
         }
     }
 
@@ -116,7 +116,7 @@ class HttpsTest {
                 ClickLedgerClient untrusting = to("billing_node_1").open()) {
             assertThat(listed.get("/v1/status").asInt()).isEqualTo(7);
             assertThatThrownBy(() -> other.get("/v1/status")).hasMessageContaining("matching billing_node_2");
-            assertThatThrownBy(() -> untrusting.get("/v1/status")).hasMessageContaining("certification path");
+            assertThatThrownBy(() -> untrusting.get("/v1/status")).hasMessageContaining("is not trusted here");
         }
     }
 
