@@ -9,7 +9,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.backup.Minio;
-import clickledger.cli.local.Launch;
 import clickledger.cli.local.LocalCluster;
 import clickledger.cli.local.LocalNode;
 import clickledger.cluster.blob.S3BlobStore;
@@ -19,7 +18,6 @@ import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
-import clickledger.support.Release;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +54,7 @@ class FixtureTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
+    @ValueSource(strings = {"0.4.1", "0.4.0", "0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -127,7 +125,7 @@ class FixtureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.3.0", "0.2.0"})
+    @ValueSource(strings = {"0.4.1", "0.4.0", "0.3.0", "0.2.0"})
     void itsBackupIsRestored(String release) throws IOException {
         unpack(release);
 
@@ -206,9 +204,10 @@ class FixtureTest {
         }
     }
 
-    @Test
-    void aKilledClusterOfFormatVersion4KeepsItsSeedsLinksAndMarkedCursors() throws IOException {
-        try (ManualCluster cluster = new ManualCluster(unpack("format-4-mended"), NOW)) {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.1-mended", "format-4-mended"})
+    void aKilledClusterOfFormatVersion4KeepsItsSeedsLinksAndMarkedCursors(String fixture) throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack(fixture), NOW)) {
             clickledger("status --wait --dir", folder).succeeded();
             // The rest needs the node whose tail conflicted, and the one that has noted a copy.
             cluster.local().node(2).kill();
@@ -227,9 +226,10 @@ class FixtureTest {
         }
     }
 
-    @Test
-    void aPrunedBucketWithNumberedFilesIsRestored() throws IOException {
-        unpack("format-4-mended");
+    @ParameterizedTest
+    @ValueSource(strings = {"0.4.1-mended", "format-4-mended"})
+    void aPrunedBucketWithNumberedFilesIsRestored(String fixture) throws IOException {
+        unpack(fixture);
 
         try (Minio minio = new Minio(folder.resolve("minio"))) {
             String url = minio.url("bills");
@@ -261,25 +261,6 @@ class FixtureTest {
             assertTheOpenDayBills(cluster, 399);
             assertThat(row(cluster.node(1).read("/v1/clicks?click_id=first-2"), "void"))
                     .isEqualTo("false");
-        }
-    }
-
-    @Test
-    void noNodeServesBesideOthersThatWriteFormatVersion1() throws IOException {
-        Launch earlier = Release.V0_3_0.built().launch(Launch.BRIEF.jvmOptions());
-        LocalCluster local = unpack("format-1-undone");
-        try {
-            local.node(1).start(QuickStart.NODE);
-            local.start(earlier);
-            eventually().until(() -> LocalCluster.isReady(local.node(2)) && LocalCluster.isReady(local.node(3)));
-
-            eventually()
-                    .untilAsserted(() -> assertThat(local.node(1).logFile())
-                            .content()
-                            .contains("node 2 runs release 0.3.0", "Stop all nodes"));
-            eventually().during(Duration.ofSeconds(3)).until(() -> !LocalCluster.isReady(local.node(1)));
-        } finally {
-            local.kill();
         }
     }
 

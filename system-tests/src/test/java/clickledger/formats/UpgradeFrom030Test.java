@@ -33,7 +33,7 @@ class UpgradeFrom030Test {
     private static LocalCluster local;
     private static ManualCluster cluster;
     private static Instant clicked;
-    private static Api.Answer rightAfterTheFinish;
+    private static Api.Answer rightAfterTheStart;
 
     @BeforeAll
     static void voidPastAnIdsTwoHundredthVerdictAndUpgrade() throws IOException {
@@ -62,17 +62,16 @@ class UpgradeFrom030Test {
         old.run(List.of("backup", "--dir=" + directory, "--out=" + folder.resolve("backup")));
         local.stop();
         cluster.startAll();
-        eventually()
-                .until(() -> cluster.node(1).post("/v1/upgrade/finish", null).status() == 200);
-        rightAfterTheFinish =
+
+        rightAfterTheStart =
                 cluster.node(1).post("/v1/backfill?name=early", List.of(click("early", 18, 1, clicked, 1)));
     }
 
-    /** A node that has just started may be too busy, but neither it nor its shard still waits for the upgrade. */
+    /** A node that has just started may be too busy, but neither it nor its shard waits for an operator. */
     @Test
-    void whatWaitedForTheFinishIsServedAtOnce() {
-        assertThat(rightAfterTheFinish.status()).as(rightAfterTheFinish.text()).isIn(200, 429, 503);
-        assertThat(rightAfterTheFinish.text()).doesNotContain("upgrade");
+    void whatThatReleaseLackedNeedsNoFinish() {
+        assertThat(rightAfterTheStart.status()).as(rightAfterTheStart.text()).isIn(200, 429, 503);
+        assertThat(rightAfterTheStart.text()).doesNotContain("upgrade");
     }
 
     @AfterAll

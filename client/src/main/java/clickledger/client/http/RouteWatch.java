@@ -91,7 +91,7 @@ final class RouteWatch {
         }
     }
 
-    /** An older node answers with a problem, and a proxy with anything. */
+    /** A proxy may answer with anything. */
     private static Routes parse(Response response) {
         try {
             return Routes.parse(response.body());

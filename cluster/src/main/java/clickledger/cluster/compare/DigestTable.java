@@ -27,14 +27,11 @@ final class DigestTable {
 
     static final int OTHERS_KEPT = 8192;
 
-    /** How long an output waits for a node that doesn't say which entries it has passed. */
-    static final long UNSTATED_PATIENCE_MS = 3000;
-
     /** {@code outvoted} says whether the opponents are a quorum, and agree. */
     record Dispute(StateDigest digest, List<Integer> opponents, long sinceMs, boolean outvoted) {}
 
     /** A vote stands while its replica replays and knows nothing of the digest. {@code forgotMs} says since when that is so. */
-    private record Tally(long madeMs, Map<Integer, Vote> votes, Set<Integer> abstainers, Map<Integer, Long> forgotMs) {
+    private record Tally(Map<Integer, Vote> votes, Set<Integer> abstainers, Map<Integer, Long> forgotMs) {
         boolean hasHeard(int node) {
             return votes.containsKey(node) || abstainers.contains(node);
         }
@@ -94,7 +91,7 @@ final class DigestTable {
         if (!digest.equals(earlier)) {
             close(earlier);
             Vote own = new Vote(digest.value(), Vote.Origin.MADE);
-            Tally tally = new Tally(nowMs, new TreeMap<>(Map.of(self, own)), new HashSet<>(), new TreeMap<>());
+            Tally tally = new Tally(new TreeMap<>(Map.of(self, own)), new HashSet<>(), new TreeMap<>());
             unconfirmed.put(digest, tally);
             judge(digest, tally, quorum, nowMs);
         }
@@ -123,7 +120,7 @@ final class DigestTable {
                 tally.forgotMs().remove(node);
                 tally.abstainers().remove(node);
                 judge(digest, tally, quorum, nowMs);
-            } else if (hasPassed(answer.passedIndex(), digest, nowMs - tally.madeMs())) {
+            } else if (hasPassed(answer.passedIndex(), digest)) {
                 tally.abstainers().add(node);
             }
         }
@@ -221,9 +218,10 @@ final class DigestTable {
         verifiedIndex = unverified.isEmpty() ? index : unverified.element().index() - 1;
     }
 
-    private static boolean hasPassed(@Nullable Long passedIndex, StateDigest digest, long ageMs) {
+    private static boolean hasPassed(@Nullable Long passedIndex, StateDigest digest) {
         return digest.subject() instanceof StateDigest.Output(long index)
-                && (passedIndex == null ? ageMs >= UNSTATED_PATIENCE_MS : index <= passedIndex);
+                && passedIndex != null
+                && index <= passedIndex;
     }
 
     private void judge(StateDigest digest, Tally tally, Quorum quorum, long nowMs) {

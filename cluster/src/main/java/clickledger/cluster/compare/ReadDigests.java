@@ -18,10 +18,10 @@ public record ReadDigests(List<String> names) implements Request<ReadDigests.Val
 
     @Format("replica.digests")
     public record Values(SortedMap<String, Long> byName) {
-        /** No digest has this name. It is no field, so that a node of format version 2 can take the same answer. */
+        /** No digest has this name.  */
         private static final String PASSED_INDEX = "";
 
-        /** Goes before the name of a digest that the replica has only copied, so that an earlier release sees no vote. */
+        /** Goes before the name of a digest that the replica has only copied. */
         private static final String COPIED = "copied: ";
 
         /** Goes before the name, in a further entry. */
@@ -54,7 +54,7 @@ public record ReadDigests(List<String> names) implements Request<ReadDigests.Val
             return new Values(byName);
         }
 
-        /** The replica will make no more outputs up to this index. A node of format version 2 doesn't say. */
+        /** The replica will make no more outputs up to this index. Null if it gave no answer. */
         @Nullable
         Long passedIndex() {
             return byName.get(PASSED_INDEX);

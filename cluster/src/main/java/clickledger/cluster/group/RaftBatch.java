@@ -40,7 +40,7 @@ record RaftBatch(boolean urgent, byte[] packed, List<byte[]> payloads) implement
     private static final int HEARD = 10;
     private static final int TAKE_OVER = 11;
 
-    /** A recheck travels as a heartbeat of this round, which no leader uses. So 0.3.0 answers it too. */
+    /** A recheck travels as a heartbeat of this round, which no leader uses.  */
     private static final int RECHECK_ROUND = -1;
 
     private static final int COMMAND = 1;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a real node keeps its {@link BootMarks}: outside its own folders, in one that a reboot empties and a backup omits. */
 public final class BootFolder {
-    /** Not a setting, since it belongs to whatever starts the node, and the release before would refuse it. */
+    /** Not a setting, since it belongs to whatever starts the node. */
     public static final String VARIABLE = "CLICKLEDGER_RUN_DIR";
 
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");

@@ -84,17 +84,6 @@ class DigestTableTest {
     }
 
     @Test
-    void norForLongForOneThatDoesNotSayWhereItStarted() {
-        own.add(output(1, 7), THREE, 0);
-        ReadDigests.Values nothing = new ReadDigests.Values(new TreeMap<>());
-
-        own.count(1, own.open(), nothing, THREE, DigestTable.UNSTATED_PATIENCE_MS - 1);
-        assertThat(verifies(1, 0, 1)).isFalse();
-        own.count(1, own.open(), nothing, THREE, DigestTable.UNSTATED_PATIENCE_MS);
-        assertThat(verifies(1, 0, 1)).isTrue();
-    }
-
-    @Test
     void aDisputeIsForgottenUntilItsOpponentMakesTheDigestAgain() {
         DigestTable opponent = new DigestTable(1, 0);
         own.add(output(1, 7), THREE, 0);

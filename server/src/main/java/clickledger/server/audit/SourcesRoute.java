@@ -120,7 +120,7 @@ public final class SourcesRoute {
             throw new Refusal(
                     Refusal.Code.NOT_FOUND,
                     "period " + BillingCalendar.name(seal.period())
-                            + " has no sums by source, since it was sealed before the upgrade to format version 3 was finished");
+                            + " has no sums by source, since it was sealed before format version 3");
         }
         return files;
     }

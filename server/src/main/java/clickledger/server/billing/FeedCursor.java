@@ -32,7 +32,7 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
     private static final int PLACE_NUMBERS = 6;
     private static final int DIGEST = PLACE_NUMBERS;
 
-    /** The form of a cursor that would be too long otherwise. Older releases don't know it. */
+    /** The form of a cursor that would be too long otherwise.  */
     record PackedFeedCursor(String clusterId, int nextShard, byte[] places) {}
 
     /** The same with a digest after each place. */

@@ -26,7 +26,7 @@ record RecalledTokens(
                 || sinceBoot.revokedAdmins().contains(adminSha256);
         boolean adminMayDiagnose = switch (seen.admin()) {
             case VALID -> true;
-            // The release before did not note which one was.
+            // A file of format version 3 or older doesn't say which one was.
             case REVOKED -> stored.version() >= seen.version();
             // A founder has no file yet. A node that lost the file looks the same.
             case UNKNOWN -> saved.isEmpty();
