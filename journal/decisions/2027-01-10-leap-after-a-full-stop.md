@@ -65,3 +65,6 @@ The notes are in a new file, `clock.leaps`, which is written before the upgrade 
 `experiments/full_stop.py` loads three nodes of 0.4.1, upgrades them in turn, takes one back and forth, and stops them all by their clocks.
 After an hour that passed the day's cut, live clicks were confirmed 4.6 and 6.8 s after a node's first answer, in two runs on four busy cores. That was before `upgrade finish`.
 A second stop, of 40 h, took three steps and a confirmation. All 182,100 clicks of the second run were billed to the micro, with no rejection and no adjustment. The first run ended at the seals, where the script asked for a wrong day.
+With two nodes still on 0.4.1 at the stop (`--mixed`), it took 5.6 s, and all 181,100 clicks were billed.
+
+Two reproductions of earlier bugs waited for the pull: an `import` of three days' backlog, and the replay of late clicks after a restore. With an operator who takes the steps that `clock` names, neither loses a click.
