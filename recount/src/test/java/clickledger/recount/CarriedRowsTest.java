@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.recount.SegmentFiles.Kind;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class CarriedRowsTest {
     private static final int ROWS = 600_000;
     private static final int PASSES = 3;

@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Random writes end at every step in turn. The log must come back sound, with all that it acknowledged and nothing made up. */
+@Tag("slow")
 class LogCrashTest {
     private static final int SEEDS = Integer.getInteger("log.seeds", 15);
     private static final int SEGMENT_BYTES = 3000;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * What must hold after a stop or a restore, for senders that work through their backlogs in the order of arrival: no click
  * is lost, and the time never passes the true one.
  */
+@Tag("slow")
 class BacklogTest {
     private static final long ROUND_MS = 2 * SECOND;
 

@@ -29,9 +29,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever body the scanner takes, Jackson alone makes the same of it. */
+@Tag("slow")
 class ItemScannerTest {
     private static final int SEEDS = Integer.getInteger("fuzz.seeds", 60_000);
 

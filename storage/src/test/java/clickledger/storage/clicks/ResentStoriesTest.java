@@ -21,10 +21,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random stories of ids are cut at a random hour, and sent again at others. The shard that had them whole tells what each must count. */
+@Tag("slow")
 class ResentStoriesTest {
     private static final long HOUR_MS = 3_600_000;
     private static final int IDS = 300;

@@ -33,11 +33,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control shard's ledger of credits, against the model and through its files. */
+@Tag("slow")
 class CreditLedgerTest {
     private static final long CREATED_MS = Instant.parse("2027-11-05T12:00:00Z").toEpochMilli();
     private static final ClusterSpec SPEC = new ClusterSpec(

@@ -46,11 +46,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class LedgerReplicaTest {
     private static final long NOON_MS = Instant.parse("2027-01-05T12:00:00Z").toEpochMilli();
     private static final int MINUTE = (int) (NOON_MS / 60_000);

@@ -34,9 +34,11 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class OffloadReaderTest {
     private static final ShardId SHARD = ShardId.ledger(0);
     private static final int CACHE_BYTES = 3 * Receipt.PIECE_BYTES;
