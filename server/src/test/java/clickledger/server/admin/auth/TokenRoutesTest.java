@@ -253,8 +253,13 @@ class TokenRoutesTest {
             cutOff.refresh().join();
 
             String secret = secretOf("edge", "ingest");
+            cluster.on(TokenRequests.ReadChanges.class, (_, _) -> {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "control-0 has no leader in reach");
+            });
 
-            assertThatThrownBy(() -> cutOff.identify(secret)).hasMessageContaining("can't reach the control shard");
+            assertThat(cutOff.needsCheck(secret)).isTrue();
+            assertThatThrownBy(() -> cutOff.check(secret, () -> false).join())
+                    .hasMessageContaining("can't reach the control shard");
         }
     }
 
