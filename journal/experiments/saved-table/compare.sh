@@ -8,7 +8,7 @@ apart() { CORES=$1 unshare -n sh -c 'ip link set lo up && exec "$@"' - python3 "
 
 if [[ $1 == prepare ]]; then
   mkdir -p "$scratch" && unshare -n true || exit
-  "$old" -V && "$new" -V || exit
+  "$old" -V || exit
   "$old" prime --port 15100 --duration 10s &
   "$new" prime --port 15200 --duration 10s &
   CORES=${FILL_CORES:-0-7 8-15 16-23 24-31} python3 "$faults" fill "$old" "$scratch/old" 15000 "${IDS:-500000000}" "${RATE:-2200000}" >"$scratch/fill.txt" 2>&1
