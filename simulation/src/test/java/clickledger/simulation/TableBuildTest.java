@@ -62,10 +62,11 @@ class TableBuildTest {
         follower(Duty.COMPUTING).node().kill();
         world.scheduler().runFor(4000);
         for (int i = 0; i < 30; i++) {
-            schedule.clickAds(20);
-            world.scheduler().runFor(i);
-            schedule.clickAds(20);
-            new Inspector(world).ask(CLICKS, new SaveCheckpoint());
+            world.outside().callLeader(CLICKS, new SaveCheckpoint(), 2000);
+            for (int request = 0; request < 10; request++) {
+                schedule.clickAds(2);
+                world.scheduler().runFor(1 + i % 5);
+            }
         }
         world.scheduler().runFor(4000);
 

@@ -88,6 +88,15 @@ final class PartWork {
 
     /** Takes in the new segments and lets go of the expired ones. It reads locators, and writes any that are missing. */
     void update(TablePart part) {
+        update(part, true);
+    }
+
+    /** The same for a part that was just loaded. It is not built smaller, which can wait until the replica can lead. */
+    void catchUp(TablePart part) {
+        update(part, false);
+    }
+
+    private void update(TablePart part, boolean mayShrink) {
         CuckooTable table = part.table;
         long coming = live.newIds(part.end) >> part.range.depth();
         long expiredGroups = table.groupsThrough(live.first()) - 1;
@@ -103,10 +112,10 @@ final class PartWork {
         boolean coarse = table.groupBits() > groupBits() + 1;
         boolean outgrown = (full && exceeds(table, coming, SWEPT_LOAD)) || liveGroups > CROWDED_TAGS * table.tags();
         if ((outgrown || exceeds(table, coming, SPLIT_LOAD)) && maySplit(part, table.size() + coming)) {
-            split(part).forEach(this::update);
+            split(part).forEach(half -> update(half, mayShrink));
             return;
         }
-        if (outgrown || sparse || coarse) {
+        if (outgrown || (mayShrink && (sparse || coarse))) {
             rebuild(part, part.ids() + coming);
             return;
         }

@@ -88,7 +88,8 @@ class SavedTableTest {
         checked.advance(ClickRules.HORIZON_MS);
         IdCheckpoint older = append(checked, "b", 0, IDS);
         checked.advance(1);
-        checked.checkpoint();
+        checked.reopen();
+        checked.index.table().finishBuild();
         save(checked);
         checked.nowMs--;
         checked.reopen(older);
