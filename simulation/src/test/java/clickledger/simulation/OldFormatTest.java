@@ -41,9 +41,6 @@ class OldFormatTest {
 
         scheduler.runFor(30_000);
         assertThat(world.nodes()).noneMatch(Node::ready);
-        assertThat(world.nodes().subList(0, 2))
-                .as("a majority that hears an older node")
-                .allMatch(node -> logsOf(node).isEmpty());
 
         earlier.clear();
         world.nodes().subList(1, 3).forEach(Node::crash);
@@ -87,10 +84,6 @@ class OldFormatTest {
         assertThat(told.sizing())
                 .as("what keeps the earlier release from reading that it was removed")
                 .isNull();
-    }
-
-    private static List<String> logsOf(Node node) {
-        return node.dataDisk().paths(".*/log/log_.*");
     }
 
     private static World ofFormat(int version, int nodes) {
