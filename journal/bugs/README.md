@@ -412,6 +412,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 ## Seals and audits
 
 - [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
+- [A replica's stop waited for a copy that got no answer](stop-waited-for-a-lost-copy.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
 - [`verify` failed under an Arabic or Persian locale](2027-01-07-digits-of-the-locale.md)

@@ -91,6 +91,20 @@ class StoringReplicaTest {
     }
 
     @Test
+    void oneWhoseCopyGetsNoAnswerWarmsWithoutWaitingForThat() {
+        start(UnaryOperator.identity());
+        Member standby = storing(CLICKS).getFirst();
+        world.network().silenceBulkLaneOf(standby.node().id());
+        schedule.clickAds(40);
+        world.scheduler().runFor(1500);
+        warmFollower().node().kill();
+
+        assertThat(world.scheduler()
+                        .runUntil(() -> standby.report().orElseThrow().computes(), 2000))
+                .isTrue();
+    }
+
+    @Test
     void noBatchLeavesUnconfirmedWhileOneWarms() {
         Set<Integer> slow = new HashSet<>();
         start(congested(slow));

@@ -8,6 +8,7 @@ import clickledger.cluster.net.Transport;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.util.zip.CRC32C;
  */
 final class Download {
     private static final int CHUNKS_IN_FLIGHT = 6;
+    private static final long WANTED_POLL_MS = 200;
 
     /** A file of up to this size takes one round trip, and is not worth a connection. */
     static final int WINDOW_BYTES = CHUNKS_IN_FLIGHT * FileSource.CHUNK_BYTES;
@@ -42,6 +44,8 @@ final class Download {
 
     /** Whether the stream has given the last piece that was asked for, so that a failure is not its own. */
     private boolean storing;
+
+    private CompletableFuture<?> awaited = Steps.done();
 
     Download(
             NodeLoop loop,
@@ -66,9 +70,25 @@ final class Download {
                 ? transport.stream(
                         node, new FileSource.StreamFile(shard, file), file.sizeBytes(), FileCopier.TIMEOUT_MS)
                 : Optional.empty();
-        return stream.map(inflow -> drain(inflow).whenComplete((_, _) -> inflow.close()))
+        CompletableFuture<Done> received = stream.map(inflow -> drain(inflow).whenComplete((_, _) -> inflow.close()))
                 .orElseGet(Steps::done)
                 .thenCompose(_ -> Steps.repeat(this::isUnfinished, () -> store(nextChunk())));
+        giveUpOnceUnwanted(received);
+        return received;
+    }
+
+    /** A replica that stops or changes its duty waits for its copies, so none may wait out a silent node's timeout. */
+    private void giveUpOnceUnwanted(CompletableFuture<Done> received) {
+        loop.schedule(WANTED_POLL_MS, () -> {
+            if (!received.isDone()) {
+                Futures.whenDone(pace.apply(0), (_, unwanted) -> {
+                    if (unwanted != null) {
+                        awaited.completeExceptionally(unwanted);
+                    }
+                    giveUpOnceUnwanted(received);
+                });
+            }
+        });
     }
 
     CompletableFuture<Done> finish(BooleanSupplier mayStore) {
@@ -116,6 +136,7 @@ final class Download {
     }
 
     private CompletableFuture<Done> store(CompletableFuture<ByteBuffer> piece) {
+        awaited = piece;
         return piece.thenCompose(bytes -> loop.blocking(() -> write(bytes))).thenCompose(pace::apply);
     }
 
