@@ -52,7 +52,10 @@ import org.junit.jupiter.api.Test;
  */
 class WrongDecisionTest {
     private static final int FIRST_SEED = Integer.getInteger("decisions.seed", 0);
-    private static final int SCHEDULES = Integer.getInteger("decisions.schedules", 24);
+
+    /** Ten for each fault. In about three seeds of ten, all its strikes meet rows that they can't make wrong. */
+    private static final int SCHEDULES = Integer.getInteger("decisions.schedules", 80);
+
     private static final WrongDecision[] FAULTS = WrongDecision.values();
 
     @Test
