@@ -13,7 +13,11 @@ It is now `mvn test -Dquick -Pfast -T2`: the unit tests that are not tagged `slo
 | Lower `simulation.schedules` | Many tests also demand that some seed reached a rare case, which a few seeds don't. `SampleTest` demands only the invariants |
 | Leave out slow simulation classes by a tag | Each new class would join the command unasked. In the two slow suites a test must ask to be `fast` |
 
-`.ci/run` calls the command, deletes its reports, and runs all suites as before. So the fast tests run twice, and a class that the suites leave out still shows as not run.
+From a fresh clone on two cores of a busy machine, with Maven's downloads at hand, it took 8 min 26 s, and 14 CPU minutes, in one run. Of that, the seeds took 122 s and the demo 76 s.
+An earlier run had taken 7 min 12 s by the end of `server`, where a test failed. So the unit test classes that had grown to 17 to 76 s are now tagged `slow`, the last two after the timed run.
+
+`.ci/run` calls the command in a copy of the sources, and runs all suites beside it. So the fast tests run twice, and a class that the suites leave out still shows as not run.
+At first the suites waited for the command. That cost 8 minutes on 32 busy cores, since it builds only two modules at a time.
 
 ## Ports
 
@@ -52,3 +56,6 @@ where the tests expected a copy. Other scripted tests would have passed without 
 
 The new courses found [one bug](../bugs/2027-01-10-one-computation-counted-as-two.md), and one test that assumed an order. `InheritedFilesTest` put a lost file back, waited until the child shard had it,
 and had the parent audited 5 s later. But a replica asks for a lost file every 10 s. The test now demands that each of the parent's has it within 11 s, and then audits as before.
+
+`WrongDecisionTest` then failed after an unrelated change, since none of three seeds told of a mend for one planted fault. In those seeds the plant had made nothing wrong: its four strikes met rejected rows, or claimed
+a segment that did not exist, which a replica ignores. Seven of 24 seeds of that fault tell of no mend, so three seeds fail about one reshuffle in forty. It now runs ten seeds of each fault, the old three among them.

@@ -21,12 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that is read while its last line is half written. */
+@Tag("slow")
 class GrowingFileTest {
     private static final String CLICKS = "click_id,advertiser_id,ad_id,event_time,cost_micros\n";
     private static final String CLICK = "c1,17,1,1799150403000,250000\n";
