@@ -408,11 +408,11 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [An old disk with more records erases the mark that should refuse it](2027-01-10-old-disk-outranks-a-passed-mark.md)
 - [With no fault, a first attempt was answered `duplicate`](2027-01-10-first-attempt-called-duplicate.md)
 - [A lagging archive was encoded twice](2027-01-10-archive-encoded-twice.md)
+- [A replica's stop waited for a copy that got no answer](stop-waited-for-a-lost-copy.md)
 
 ## Seals and audits
 
 - [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
-- [A replica's stop waited for a copy that got no answer](stop-waited-for-a-lost-copy.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)
 - [`verify` failed under an Arabic or Persian locale](2027-01-07-digits-of-the-locale.md)
