@@ -7,6 +7,7 @@ import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.IdTable;
+import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -48,8 +49,13 @@ class TableBuildTest {
 
     @BeforeEach
     void start() {
+        start(FormatVersion.newest());
+    }
+
+    private void start(int formatVersion) {
         schedule = new Schedule(0, new Setup(Setup.oneShardOfEachKind(), 3, false, 2000), this::withSlowBuilds);
         world = schedule.world();
+        world.beginWithFormat(formatVersion);
         send(10);
         world.groups().forEach(group -> new Inspector(world).ask(group.shard(), new SaveCheckpoint()));
         world.scheduler().runFor(MINUTE_MS);
@@ -121,6 +127,29 @@ class TableBuildTest {
         slow.clear();
         send(3);
         schedule.audit(schedule.sealAll());
+    }
+
+    /** Nodes of 0.4.1 can't read the report of a build, and would pass a lead to any replica that says it computes. */
+    @Test
+    void untilAnUpgradeIsFinishedItIsSaidToWarmOrCatchUp() {
+        start(4);
+        Member standby = follower(Duty.STORING);
+        Member returning = follower(Duty.COMPUTING);
+        slow.addAll(List.of(standby.node().id(), returning.node().id()));
+        returning.node().kill();
+        world.scheduler().runFor(4000);
+        returning.node().start();
+
+        assertThat(world.scheduler()
+                        .runUntil(
+                                () -> returning.serving()
+                                        || standby.report().orElseThrow().computes()
+                                        || world.group(CLICKS).members().stream()
+                                                .anyMatch(member -> member.duty() == Duty.BUILDING),
+                                10_000))
+                .isFalse();
+        slow.clear();
+        assertThat(world.scheduler().runUntil(returning::serving, 10_000)).isTrue();
     }
 
     /** Every replica looks up the ids of the entry that passes a cut. */

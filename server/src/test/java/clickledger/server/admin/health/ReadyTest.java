@@ -51,6 +51,18 @@ class ReadyTest {
                 .isEmpty();
     }
 
+    @Test
+    void aStartWaitsAMinuteAtMostForItsOwnTablesOfIds() {
+        List<NodeView> nodes = List.of(new NodeView(
+                new Member(1, "", "", ""),
+                State.READY,
+                List.of(report(CLICKS, true, false).asBuilding())));
+
+        assertThat(Ready.whyStillStarting(nodes, 1, 0)).contains("click-0 is building its table of ids");
+        assertThat(Ready.whyStillStarting(nodes, 2, 0)).isEmpty();
+        assertThat(Ready.whyStillStarting(nodes, 1, HOUR_MS)).isEmpty();
+    }
+
     /** The last node that it hears leads. */
     private Optional<String> obstacle(Set<ShardId> led, Set<ShardId> idle, int heard, long runningMs) {
         List<NodeView> nodes = Stream.of(1, 2, 3)
