@@ -105,8 +105,8 @@ class ReleaseTest {
         }
         awaitHealthy();
         assertThat(sendClick(1)).contains("\"accepted\":1");
-        assertThat(run("curl -sS http://127.0.0.1:" + port + "/health/ready").exitCode())
-                .isNotZero();
+        assertThat(run("curl -sS http://127.0.0.1:" + port + "/health/ready").text())
+                .contains("\"status\":503", "https_only");
         assertThat(run("curl -sSk https://127.0.0.1:" + LocalPorts.peerPort(port, 1))
                         .text())
                 .containsPattern("certificate required|bad certificate|reset by peer|Broken pipe");

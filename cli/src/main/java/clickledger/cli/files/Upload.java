@@ -7,7 +7,6 @@ import clickledger.client.Outcome;
 import clickledger.core.replica.Refusal;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -214,12 +213,19 @@ final class Upload<T> {
         return unknown == null ? fields : fields.withStrays();
     }
 
+    /** Ends the reading of a pipe, whose fields could not be checked before its first rows were sent. */
+    private static final class UnknownFieldMet extends RuntimeException {
+        UnknownFieldMet(String why) {
+            super(why);
+        }
+    }
+
     private void send(Path file, @Nullable Survey survey, @Nullable ClickLedgerClient client) throws IOException {
         FileWatch watch = new FileWatch(file, !options.isDryRun());
         try (BufferedReader text = options.open(file)) {
             RowSource source = options.rows(file, text, wantedFields());
             source.read(new Sending(file, source, source instanceof JsonRows ? survey : null, watch, client));
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException | UnknownFieldMet e) {
             settle(0);
             if (e instanceof FileSystemException named) {
                 throw named;
@@ -265,7 +271,7 @@ final class Upload<T> {
             List<String> names = unknownColumnsOf(row);
             if (unknown != null && !names.isEmpty()) {
                 String why = "nothing from line " + line + " on was sent, since " + unknown.refusal(names);
-                throw new UncheckedIOException(why, new IOException(why));
+                throw new UnknownFieldMet(why);
             }
             if (unknown != null) {
                 unknown.idleMarksOf(row).forEach(ignored::add);

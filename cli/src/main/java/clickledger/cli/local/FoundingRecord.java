@@ -133,6 +133,8 @@ public record FoundingRecord(Path directory, ClusterDefinition definition) {
     }
 
     private boolean isNoted(String name, List<String> disks) throws IOException {
+        // Asked first, so that a note which appears meanwhile never passes unread.
+        boolean exists = Files.exists(directory.resolve(name));
         for (Path earlier : List.of(directory.resolve(CONSENTED), directory.resolve(FOUNDED))) {
             try {
                 if (!Files.readAllLines(earlier).equals(disks)) {
@@ -142,7 +144,7 @@ public record FoundingRecord(Path directory, ClusterDefinition definition) {
                 // Not noted yet, or just deleted by another command.
             }
         }
-        return Files.exists(directory.resolve(name));
+        return exists;
     }
 
     private static ConfigException refusal(String why) {
