@@ -6,11 +6,12 @@ import { count, inCurrency, money, percent, sum } from "../lib/numbers.js";
 import { may, session } from "../lib/session.js";
 import { MINUTE_MS, formatDay, formatDuration, formatMinute, formatWatermark, iso } from "../lib/time.js";
 import { drawAfterSeal, loadAfterSeal } from "../finance/after-seal.js";
+import { describe } from "../ui/errors.js";
 import { action } from "../ui/forms.js";
 import { windowAddress } from "../ui/links.js";
-import { describe, loaded } from "../ui/loading.js";
+import { loaded } from "../ui/loading.js";
 import { badge, card, heading, link, muted, note, notice, sideBySide, tiles } from "../ui/parts.js";
-import { table, totalsColumns } from "../ui/table.js";
+import { allRowsButton, table, totalsColumns } from "../ui/table.js";
 import { Chart, slotBadges, slotName } from "./chart.js";
 import { controls } from "./controls.js";
 import { dayOf, presetOf, rangeOf, slotsOf, stepsOf } from "./range.js";
@@ -27,6 +28,9 @@ const FEW_ROWS = 10;
 const MANY_ADS = 500;
 /** The watermark normally trails the clock by a second or two. */
 const BEHIND_MS = 15_000;
+/** The node knows the changes after a seal only as they are now. */
+const SEALED_BY_NOW =
+  "This day is sealed by now. Choose “Show the latest” for what was billed, and what changed since.";
 
 /** @param {Visit} visit */
 export function dashboardPage(visit) {
@@ -46,6 +50,7 @@ export function dashboardPage(visit) {
   let latest;
   let dueMs = 0;
 
+  /** @returns {Promise<Figures>} */
   async function load() {
     /** @type {Api.Status} */
     const status = await get("/v1/status", {}, visit.signal);
@@ -54,17 +59,25 @@ export function dashboardPage(visit) {
       // The present is the cluster's, which may be a manual clock, and never the browser's.
       const now = asOf || status.now;
       if (!now) throw new ApiError(503, "The cluster's time is not known at the moment.");
-      latest = await loadFigures(visit, Date.parse(now), status.next_seal?.period ?? "", shown);
+      const { rows } = visit.query;
+      const figures = await loadFigures(visit, Date.parse(now), status.next_seal?.period ?? "", shown);
+      if (rows !== visit.query.rows) return load();
+      latest = figures;
       dueMs = performance.now() + REFRESH_MS[step] - STATUS_MS / 2;
     }
     return latest;
+  }
+
+  async function loadAgain() {
+    latest = undefined;
+    render(await load());
   }
 
   /** @param {Figures} figures */
   function render(figures) {
     shown = figures;
     const slots = slotsOf(figures.range, figures.counts);
-    const steps = stepsCard(visit, slots, step);
+    const steps = stepsCard(visit, slots, step, loadAgain);
     fill(summary, freshness(visit, figures), totalTiles(figures));
     afterSeal.hidden = !figures.after;
     fill(afterSeal, figures.after && drawAfterSeal(advertiser, formatDay(figures.range.fromMs), figures.after));
@@ -72,7 +85,7 @@ export function dashboardPage(visit) {
     chart.show(slots, Date.parse(figures.counts.watermark));
     fill(
       details,
-      figures.top ? sideBySide(topAdsCard(visit, figures.top, figures), steps) : steps,
+      figures.top ? sideBySide(topAdsCard(visit, figures.top, figures, loadAgain), steps) : steps,
       figures.revisions && revisionsCard(visit, figures.revisions),
     );
     return body;
@@ -123,7 +136,8 @@ async function loadFigures(visit, nowMs, firstUnsealed, before) {
   // Read with the totals, so that the two change together. They are shown even if this fails.
   const day = dayOf(range);
   const isSealed = day && day >= session().billing.first_period && day < firstUnsealed;
-  const after = isSealed ? await loadAfterSeal(signal, advertiser, day, query.ad).catch(describe) : null;
+  const loadAfter = () => loadAfterSeal(signal, advertiser, day ?? "", query.ad).catch(describe);
+  const after = isSealed ? (query.as_of ? SEALED_BY_NOW : await loadAfter()) : null;
   // At the same watermark, so that the ads add up to the totals above them.
   const topQuery = { ...ends, as_of: counts.watermark, limit: query.rows ? MANY_ADS : FEW_ROWS };
   const top = query.ad ? null : await get(path`/v1/advertisers/${advertiser}/ads`, topQuery, signal);
@@ -242,8 +256,9 @@ function totalTiles({ range, counts }) {
  * @param {Visit} visit
  * @param {Api.Ads} top
  * @param {Figures} figures
+ * @param {() => Promise<void>} loadAgain
  */
-function topAdsCard(visit, top, { range, revisions }) {
+function topAdsCard(visit, top, { range, revisions }, loadAgain) {
   const revised = new Set(revisions?.entries.map((entry) => entry.ad_id));
   /** @type {Column<Api.Ad>} */
   const name = {
@@ -259,11 +274,9 @@ function topAdsCard(visit, top, { range, revisions }) {
     "Top ads",
     table([name, ...totalsColumns()], top.ads, whenEmpty),
     top.next_cursor &&
-      note(
-        visit.query.rows
-          ? `These are the ${MANY_ADS} with the highest spend.`
-          : link(changed(visit, { rows: "all" }), "Show more ads"),
-      ),
+      (top.ads.length > FEW_ROWS
+        ? note(`These are the ${MANY_ADS} with the highest spend.`)
+        : allRowsButton(visit, "Show more ads", "Top ads", loadAgain)),
   );
 }
 
@@ -271,8 +284,9 @@ function topAdsCard(visit, top, { range, revisions }) {
  * @param {Visit} visit
  * @param {Slot[]} slots
  * @param {Api.Step} step
+ * @param {() => Promise<void>} loadAgain
  */
-function stepsCard(visit, slots, step) {
+function stepsCard(visit, slots, step, loadAgain) {
   const all = slots
     .flatMap((slot) =>
       slot.totals && (slot.revised || slot.totals.clicks + slot.totals.voided > 0) ? [{ ...slot.totals, slot }] : [],
@@ -288,6 +302,6 @@ function stepsCard(visit, slots, step) {
   return card(
     `Latest ${step}s`,
     table([name, ...totalsColumns()], rows, whenEmpty),
-    rows.length < all.length && note(link(changed(visit, { rows: "all" }), `Show all ${step}s`)),
+    rows.length < all.length && allRowsButton(visit, `Show all ${step}s`, `Latest ${step}s`, loadAgain),
   );
 }

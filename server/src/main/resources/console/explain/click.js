@@ -17,7 +17,7 @@ import {
   windowAddress,
 } from "../ui/links.js";
 import { loaded, wordsOn } from "../ui/loading.js";
-import { badge, card, empty, facts, given, heading, link, muted, note } from "../ui/parts.js";
+import { badge, card, empty, facts, given, heading, link, muted, note, roleNote } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
 import { timeField } from "../ui/time-field.js";
 import { clickOf, isVoidGiven, ownVerdicts } from "./story.js";
@@ -167,6 +167,7 @@ export function clickPage({ query: { id, event_time: eventTime, received_at: rec
       form("Look up", fields, (values) => go(href("/clicks", { id: values.id, event_time: when.time() }))),
     ),
     id && loaded(signal, load, render, () => REFRESH_MS),
+    !may("fraud") && roleNote("void a click or retract a void", "fraud"),
   ];
 }
 

@@ -1,6 +1,7 @@
 // @ts-check
 // How the pages that explain a figure name its reasons.
 import { h } from "../lib/dom.js";
+import { may } from "../lib/session.js";
 import { badge, given, muted } from "../ui/parts.js";
 
 /** @type {Record<Api.Reason | Api.Cause["change"], import("../ui/parts.js").Tone>} */
@@ -25,7 +26,7 @@ export function verdictWords(verdict) {
     verdict && [
       verdict.reason || verdict.public_reason
         ? given(verdict.reason || verdict.public_reason)
-        : muted("no reason given"),
+        : muted(may("finance", "fraud") ? "no reason given" : "Reason not shared"),
       verdict.reason && verdict.public_reason && h("div", { class: "note" }, "Public: ", given(verdict.public_reason)),
       h("div", { class: "muted note" }, given(verdict.verdict_id), verdict.author && ` by ${verdict.author}`),
     ]

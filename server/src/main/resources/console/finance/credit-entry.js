@@ -3,27 +3,21 @@
 import { changed, go, href, path } from "../lib/address.js";
 import { ApiError, get, getAll, write } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
-import { inCurrency, money } from "../lib/numbers.js";
-import { session } from "../lib/session.js";
-import { formatMinute } from "../lib/time.js";
+import { counted, inCurrency } from "../lib/numbers.js";
+import { DAY_MS, formatDay } from "../lib/time.js";
+import { describe } from "../ui/errors.js";
 import { confirmed, field, form, idField, reasonField } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { card, note, notice } from "../ui/parts.js";
-import { digestOf, markNoted, markSeen, markSent, newCreditId, unanswered } from "./unanswered.js";
+import { displacedWords, entryWords, sentWords, size, storedWords, unreadWords } from "./entry-words.js";
+import { digestOf, markRead, markSent, newCreditId, unanswered, unreadOf, untaken } from "./unanswered.js";
 
 /** @typedef {import("./unanswered.js").Sent} Sent */
 
 const KINDS = ["goodwill", "pricing", "overdelivery", "fraud"];
 const MICRO_DIGITS = 6;
-
-/** @type {Record<string, string>} */
-const LABELS = {
-  advertiser_id: "Advertiser id",
-  amount_micros: "Amount",
-  ad_id: "Ad id",
-  service_period: "Day",
-  public_reason: "Public reason",
-};
+/** A day before that is more likely a wrong year than a late correction. */
+const USUAL_DAYS_BACK = 90;
 
 /**
  * @param {Visit} visit its query names any entry that led to this page
@@ -33,14 +27,137 @@ export function entryCard(visit, listAgain) {
   const { signal } = visit;
   const enteredId = visit.query.entered;
   /** What this page has sent or told of, by id. A repeat from here keeps its id even if another tab has seen the outcome. */
-  const awaited = new Map(unanswered().map((sent) => [sent.creditId, sent]));
-  const earlier = h(
-    "div",
-    { class: "stack" },
-    enteredId && lookUp(enteredId, signal, (entry) => entry && notice("good", "Entered: ", entryWords(entry), ".")),
-    unanswered().map((sent) => lookUp(sent.creditId, signal, (entry) => lostAnswerNotice(sent, entry, forget))),
+  const awaited = new Map(untaken().map((sent) => [sent.creditId, sent]));
+  /** @type {Map<string, HTMLElement | undefined>} */
+  const reminders = new Map(
+    untaken().map((sent) => [sent.creditId, lookUp(sent.creditId, signal, (entry) => lostAnswerNotice(sent, entry))]),
   );
-  const fields = [
+  /** Not the form's own outcome, which an edit takes away. @type {Content} */
+  let outcome =
+    enteredId && lookUp(enteredId, signal, (entry) => entry && notice("good", "Entered: ", entryWords(entry), "."));
+  const notices = h("div", { class: "stack" });
+
+  function draw() {
+    const displaced = unanswered().filter((sent) => sent.isTaken);
+    fill(
+      notices,
+      outcome,
+      [...reminders.values()],
+      displaced.map((sent) => reminder(sent, displacedWords(sent), true)),
+    );
+  }
+
+  /**
+   * @param {Sent} sent
+   * @param {Api.Credit | undefined} entry
+   */
+  function lostAnswerNotice(sent, entry) {
+    if (entry) return reminder(sent, storedWords(entry, sent), true);
+    const words = [unreadWords(sent, "got no answer, and is not stored so far"), "Enter it again; it counts once. "];
+    return sent.unread.length > 0 && reminder(sent, words, false);
+  }
+
+  /**
+   * @param {Sent} sent
+   * @param {Content} words
+   * @param {boolean} isTaken
+   */
+  function reminder({ creditId, unread }, words, isTaken) {
+    function dismiss() {
+      if (isTaken) awaited.delete(creditId);
+      markRead(creditId, unread, isTaken);
+      reminders.delete(creditId);
+      draw();
+    }
+    return notice("warn", words, h("button", { type: "button", click: dismiss }, "Understood"));
+  }
+
+  /** @param {Record<string, string>} values */
+  async function enter(values) {
+    const { advertiser } = values;
+    const micros = String(microsOf(values));
+    const tries = () => [...awaited.values(), ...untaken()].filter((sent) => sent.advertiser === advertiser);
+    const repeatedId = () => tries().find((sent) => sent.amounts.includes(micros))?.creditId;
+    const plannedId = repeatedId() ?? tries()[0]?.creditId ?? newCreditId();
+    if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, plannedId, signal))))
+      return;
+    // Another tab may have sent this entry while the question was open.
+    const creditId = repeatedId() ?? plannedId;
+    // After a reload, the entry before would pass for this one.
+    history.replaceState(null, "", changed(visit, { entered: undefined }));
+    const before = tries().flatMap((sent) => (sent.creditId === creditId ? sent.amounts : []));
+    const unread = unreadOf(creditId);
+    const sent = {
+      creditId,
+      advertiser,
+      amounts: [...new Set([...before, micros])],
+      unread: [...new Set([...unread, micros])],
+      digest: digestOf(contentOf(values)),
+    };
+    const earlierReminder = reminders.get(creditId);
+    reminders.delete(creditId);
+    awaited.set(creditId, sent);
+    markSent(sent);
+    // If this repeats a displaced entry, that must not be asked for again, whatever becomes of the answer.
+    const repeated = unanswered().filter((other) => other.isTaken && other.advertiser === advertiser);
+    repeated.forEach((other) => markRead(other.creditId, [micros]));
+    outcome = null;
+    draw();
+    try {
+      const instead = await send(values, creditId, signal);
+      if (!signal.aborted) settle(sent, micros, instead);
+    } catch (error) {
+      if (error instanceof ApiError && error.isTemporary) {
+        reminders.set(creditId, notice("bad", unreadWords(sent, "got no answer"), describe(error)));
+      } else {
+        if (!unread.includes(micros)) markRead(creditId, [micros]);
+        reminders.set(creditId, earlierReminder);
+        repeated.forEach(markSent);
+        outcome = notice("bad", "Your ", sentWords(advertiser, micros), " was refused. ", describe(error));
+      }
+    }
+    draw();
+  }
+
+  /**
+   * @param {Sent} sent whose id is stored
+   * @param {string} micros
+   * @param {Api.Credit | undefined} earlier the try that was stored, if it was not this one
+   */
+  function settle({ creditId, advertiser, digest }, micros, earlier) {
+    const stored = String(earlier?.amount_micros ?? micros);
+    awaited.delete(creditId);
+    markRead(creditId, [micros, stored], true);
+    if (!earlier) return go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
+    outcome =
+      digestOf(earlier) === digest
+        ? notice(
+            "good",
+            entryWords(earlier),
+            ", is stored from an earlier try, and counts once. Entering it again would make a second one.",
+          )
+        : notice(
+            "warn",
+            "Your ",
+            sentWords(advertiser, micros),
+            " was not entered, because your earlier try was stored: ",
+            entryWords(earlier),
+            ". To correct that, enter the difference. To add this one too, enter it again.",
+          );
+    listAgain();
+  }
+
+  draw();
+  return card(
+    "New entry",
+    form("Enter", fields(), enter),
+    notices,
+    note("To send a file of them, use clickledger credits send."),
+  );
+}
+
+function fields() {
+  return [
     idField("Advertiser id", "advertiser", { required: true }),
     choice("Direction", "direction", ["credit", "charge"]),
     field(inCurrency("Amount"), "amount", {
@@ -55,49 +172,6 @@ export function entryCard(visit, listAgain) {
     reasonField(),
     field("Public reason, which the advertiser sees", "public_reason", { maxlength: 1024, size: 50 }),
   ];
-
-  /** @param {string} creditId */
-  function forget(creditId) {
-    awaited.delete(creditId);
-    markSeen(creditId);
-  }
-
-  /** @param {Record<string, string>} values */
-  async function enter(values) {
-    const { advertiser } = values;
-    const micros = String(microsOf(values));
-    const tries = () => [...awaited.values(), ...unanswered()].filter((sent) => sent.advertiser === advertiser);
-    const repeatedId = () => tries().find((sent) => sent.amounts.includes(micros))?.creditId;
-    const plannedId = repeatedId() ?? tries()[0]?.creditId ?? newCreditId();
-    if (!(await confirmed(signal, `Enter the ${values.direction}`, await consequence(values, plannedId, signal))))
-      return null;
-    // Another tab may have sent this entry while the question was open.
-    const creditId = repeatedId() ?? plannedId;
-    fill(earlier);
-    // After a reload, the entry before would pass for this one.
-    history.replaceState(null, "", changed(visit, { entered: undefined }));
-    const before = tries().flatMap((sent) => (sent.creditId === creditId ? sent.amounts : []));
-    const amounts = [...new Set([...before, micros])];
-    const sent = { creditId, advertiser, amounts, digest: digestOf(contentOf(values)) };
-    const hasNotice = unanswered().some((other) => other.creditId === creditId && !other.isNoted);
-    awaited.set(creditId, sent);
-    markSent(sent);
-    const notEntered = await send(values, creditId, signal, () => hasNotice || markNoted(creditId));
-    if (signal.aborted) return null;
-    // Not as the form's outcome, which an edit in the meantime would keep from being shown.
-    fill(earlier, notEntered);
-    forget(creditId);
-    if (notEntered) listAgain();
-    else go(href("/credits", { advertiser_id: advertiser, entered: creditId }));
-    return null;
-  }
-
-  return card(
-    "New entry",
-    form("Enter", fields, enter),
-    earlier,
-    note("To send a file of them, use clickledger credits send."),
-  );
 }
 
 /** @param {Record<string, string>} values */
@@ -132,6 +206,10 @@ async function consequence(values, creditId, signal) {
   /** @type {{credits: Api.Credit[]}} */
   const { credits } = await getAll(path`/v1/advertisers/${advertiser}/credits`, "credits", {}, signal);
   const alike = credits.findLast((entry) => entry.amount_micros === micros && entry.credit_id !== creditId);
+  const isTaken = credits.some((entry) => entry.credit_id === creditId);
+  const displaced = isTaken ? [] : unreadOf(creditId).filter((other) => BigInt(other) !== micros);
+  const { now } = day ? await get("/v1/status", {}, signal) : { now: null };
+  const daysBack = now ? (Date.parse(formatDay(now)) - Date.parse(day)) / DAY_MS : 0;
   return [
     `Advertiser ${advertiser} is ${micros > 0 ? "credited" : "charged"} `,
     size(micros),
@@ -140,17 +218,20 @@ async function consequence(values, creditId, signal) {
     day && `, for the day ${day}`,
     ". The entry is recorded under your name, and stays for ever.",
     alike && h("strong", {}, " This would be in addition to ", entryWords(alike), "."),
+    displaced.map((other) =>
+      h("strong", {}, " It takes the place of your unanswered ", sentWords(advertiser, other), "."),
+    ),
+    daysBack > USUAL_DAYS_BACK && h("strong", {}, ` Check the day: it is ${counted(daysBack, "day")} ago.`),
   ];
 }
 
 /**
- * Gives a notice if an earlier try was stored in its place.
+ * Gives the earlier try, if one was stored in its place.
  * @param {Record<string, string>} values
  * @param {string} creditId
  * @param {AbortSignal} signal
- * @param {() => void} onRefused
  */
-async function send(values, creditId, signal, onRefused) {
+async function send(values, creditId, signal) {
   try {
     const { duplicate } = await write("/v1/credits", {
       credit_id: creditId,
@@ -159,26 +240,10 @@ async function send(values, creditId, signal, onRefused) {
       // Fifteen digits are exact in a number.
       amount_micros: Number(microsOf(values)),
     });
-    return (
-      duplicate > 0 &&
-      notice(
-        "good",
-        "This entry is stored, from an earlier try, and counts once. Entering it again would make a second one.",
-      )
-    );
+    return duplicate > 0 ? await find(creditId, signal) : undefined;
   } catch (error) {
     if (!(error instanceof ApiError) || error.isTemporary) throw error;
-    const stored = await find(creditId, signal);
-    if (!stored) {
-      onRefused();
-      throw new Error(error.message.replace(/\w+_\w+/g, (name) => (LABELS[name] ? `“${LABELS[name]}”` : name)));
-    }
-    return notice(
-      "warn",
-      "This was not entered, because your earlier try was stored: ",
-      entryWords(stored),
-      ". To correct that, enter the difference. To add this one too, enter it again.",
-    );
+    return (await find(creditId, signal)) ?? Promise.reject(error);
   }
 }
 
@@ -198,59 +263,6 @@ async function find(creditId, signal) {
  */
 function lookUp(creditId, signal, render) {
   return loaded(signal, () => find(creditId, signal), render);
-}
-
-/**
- * @param {Sent} sent
- * @param {Api.Credit | undefined} entry
- * @param {(creditId: string) => void} forget
- */
-function lostAnswerNotice({ advertiser, creditId, digest, isNoted }, entry, forget) {
-  if (isNoted && !entry) return null;
-  function dismiss() {
-    if (entry) forget(creditId);
-    else markNoted(creditId);
-    element.remove();
-  }
-  const element = notice(
-    "warn",
-    entry
-      ? storedWords(entry, digest)
-      : `Your last entry for advertiser ${advertiser} got no answer, and is not stored so far. Enter it again; it counts once. `,
-    h("button", { type: "button", click: dismiss }, "Understood"),
-  );
-  return element;
-}
-
-/**
- * @param {Api.Credit} entry
- * @param {string} digest of the last entry that was sent with its id
- */
-function storedWords(entry, digest) {
-  return digestOf(entry) === digest
-    ? ["Its answer was lost, but this was stored: ", entryWords(entry), ". "]
-    : [
-        "Your last entry was not entered, because your earlier try was stored: ",
-        entryWords(entry),
-        ". To add the last one too, press Understood and enter it again. ",
-      ];
-}
-
-/** @param {Api.Credit} entry */
-function entryWords({ number, amount_micros: micros, advertiser_id, ad_id, service_period, author, received_at }) {
-  return [
-    `No. ${number}, a ${micros > 0 ? "credit" : "charge"} of `,
-    size(micros),
-    ` for advertiser ${advertiser_id}`,
-    ad_id && `, for ad ${ad_id}`,
-    service_period && `, for the day ${service_period}`,
-    `, by ${author} at ${formatMinute(received_at)}`,
-  ];
-}
-
-/** @param {bigint} micros */
-function size(micros) {
-  return [money(micros < 0 ? -micros : micros), ` ${session().billing.currency}`];
 }
 
 /**

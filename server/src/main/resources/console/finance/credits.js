@@ -7,7 +7,7 @@ import { may, session } from "../lib/session.js";
 import { formatMinute } from "../lib/time.js";
 import { field, form, idField } from "../ui/forms.js";
 import { invoiceLink } from "../ui/links.js";
-import { badge, card, given, heading, muted, notice } from "../ui/parts.js";
+import { badge, card, given, heading, muted, notice, roleNote } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
 import { entryCard } from "./credit-entry.js";
 
@@ -27,7 +27,7 @@ export function creditsPage(visit) {
     heading("Credits and charges", {
       about: "Each is a line on the advertiser's next invoice. Only another entry undoes it.",
     }),
-    may("credits") && entryCard(visit, () => fill(list, table())),
+    may("credits") ? entryCard(visit, () => fill(list, table())) : !own && roleNote("enter one", "credits"),
     card(
       "Entries, oldest first",
       form("Filter", filters, (values) => go(href("/credits", values))),

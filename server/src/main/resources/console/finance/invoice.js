@@ -4,13 +4,14 @@ import { ApiError, download } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
 import { reasonBadge } from "../explain/words.js";
 import { amountDue, count, inCurrency, money, signedCount } from "../lib/numbers.js";
+import { session } from "../lib/session.js";
 import { formatMinute, iso, startOfDay } from "../lib/time.js";
 import { advertiserLink, dayAddress, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
 import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
-import { getPage, growingTable, numberColumn, pagedTable } from "../ui/table.js";
-import { afterSealCard } from "./after-seal.js";
+import { getPage, growingTable, numberColumn, pagedTable, table } from "../ui/table.js";
+import { afterSealCard, loadAfterSeal } from "./after-seal.js";
 import { creditsTable } from "./credits.js";
 
 const REFRESH_MS = 5_000;
@@ -118,6 +119,7 @@ export function invoicePage(visit) {
             : `Cost${invoice.credit_count > 0 ? ", credits and charges," : ""} plus rounding`,
         ],
       ),
+      summaryCard(signal, invoice),
       invoice.credit_count > 0 &&
         card(
           "Credits and charges",
@@ -142,6 +144,47 @@ export function invoicePage(visit) {
     heading(`Invoice for ${period}`, { trail, actions }),
     loaded(signal, load, render, (invoice) => (invoice === WHY_NONE[409] ? REFRESH_MS : null)),
   ];
+}
+
+/**
+ * The sums at the foot of the printed copy. The lines come a page at a time, so the node is asked for those of the day itself.
+ * @param {AbortSignal} signal
+ * @param {Api.Invoice} invoice
+ */
+function summaryCard(signal, invoice) {
+  /** @type {Column<[string, Content]>[]} */
+  const columns = [
+    { title: "Part", cell: ([part]) => part },
+    numberColumn(inCurrency("Amount"), ([, amount]) => amount),
+  ];
+
+  /** @param {Api.AfterSeal | string} after */
+  function render(after) {
+    if (typeof after === "string") return empty(after);
+    const microsPerMinorUnit = 10n ** BigInt(6 - session().billing.currency_digits);
+    const ownDay = after.invoiced.cost_micros;
+    /** @type {([string, Content] | false)[]} */
+    const parts = [
+      [`Clicks of ${invoice.period}`, money(ownDay)],
+      ["Earlier days", money(invoice.cost_micros - ownDay)],
+      invoice.credit_count > 0 && ["Credits and charges", money(-invoice.credits_micros)],
+      ["Rounding", money(invoice.rounding_micros)],
+      [invoice.amount_due < 0n ? "Amount credited" : "Amount due", money(invoice.amount_due * microsPerMinorUnit)],
+    ];
+    return h(
+      "div",
+      { class: "addition" },
+      table(
+        columns,
+        parts.filter((part) => part !== false),
+      ),
+    );
+  }
+
+  return card(
+    "Summary",
+    loaded(signal, () => loadAfterSeal(signal, invoice.advertiser_id, invoice.period), render),
+  );
 }
 
 /**

@@ -1,27 +1,27 @@
 // @ts-check
-import { changed, href, path } from "../lib/address.js";
+import { href, path } from "../lib/address.js";
 import { getAll } from "../lib/api.js";
-import { h } from "../lib/dom.js";
+import { fill, h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
 import { formatMinute } from "../lib/time.js";
 import { periodLink } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
-import { badge, card, heading, link, muted, note } from "../ui/parts.js";
-import { numberColumn, table } from "../ui/table.js";
+import { badge, card, heading, link, muted } from "../ui/parts.js";
+import { allRowsButton, numberColumn, table } from "../ui/table.js";
 
 const REFRESH_MS = 5_000;
 const RECENT = 45;
+const TITLE = "Newest first";
 
 /** @param {Visit} visit */
 export function periodsPage(visit) {
+  const list = h("div");
   /** @param {{periods: Api.Period[]}} answer */
   function render({ periods }) {
     const shown = periods.toReversed().slice(0, visit.query.rows ? undefined : RECENT);
-    return card(
-      "Newest first",
-      table(columns(), shown),
-      shown.length < periods.length && note(link(changed(visit, { rows: "all" }), "Show all periods")),
-    );
+    const more = allRowsButton(visit, "Show all periods", TITLE, () => void render({ periods }));
+    fill(list, card(TITLE, table(columns(), shown), shown.length < periods.length && more));
+    return list;
   }
   return [
     heading("Billing periods", {

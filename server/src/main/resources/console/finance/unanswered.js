@@ -10,7 +10,8 @@ import { session } from "../lib/session.js";
  * @property {string} advertiser
  * @property {string[]} amounts in micros, of all entries that were sent with this id. They tell which id a repeat must take
  * @property {string} digest of the last entry that was sent with this id
- * @property {boolean} [isNoted] whether the user has read that it is not stored so far, or was refused
+ * @property {string[]} unread those amounts whose outcome the user has not read
+ * @property {boolean} [isTaken] whether an entry is known to be stored with this id, so that the unread ones never will be
  */
 
 function prefix() {
@@ -19,9 +20,23 @@ function prefix() {
 
 /** @returns {Sent[]} */
 export function unanswered() {
-  return Object.entries(localStorage)
-    .filter(([key]) => key.startsWith(prefix()))
-    .map(([, sent]) => JSON.parse(sent));
+  return (
+    Object.entries(localStorage)
+      .filter(([key]) => key.startsWith(prefix()))
+      .map(([, text]) => JSON.parse(text))
+      // Release 0.4.1 kept one mark for all amounts.
+      .map(({ isNoted, ...sent }) => ({ unread: isNoted ? [] : sent.amounts, ...sent }))
+  );
+}
+
+/** Those whose id a next entry may take. */
+export function untaken() {
+  return unanswered().filter((sent) => !sent.isTaken);
+}
+
+/** @param {string} creditId */
+export function unreadOf(creditId) {
+  return unanswered().find((sent) => sent.creditId === creditId)?.unread ?? [];
 }
 
 export function newCreditId() {
@@ -44,18 +59,16 @@ export function markSent(sent) {
 }
 
 /**
- * The id is kept, since the entry may still arrive.
+ * An id is kept while an entry may still arrive with it, or the user has yet to read that one was not stored.
  * @param {string} creditId
+ * @param {string[]} amounts whose outcome the user has read
+ * @param {boolean} [isTaken] whether that outcome shows an entry stored with this id
  */
-export function markNoted(creditId) {
+export function markRead(creditId, amounts, isTaken) {
   const sent = unanswered().find((other) => other.creditId === creditId);
-  if (sent) markSent({ ...sent, isNoted: true });
-}
-
-/**
- * Only for an id that is stored.
- * @param {string} creditId
- */
-export function markSeen(creditId) {
-  localStorage.removeItem(prefix() + creditId);
+  if (!sent) return;
+  sent.unread = sent.unread.filter((amount) => !amounts.includes(amount));
+  sent.isTaken ||= isTaken;
+  if (sent.isTaken && sent.unread.length === 0) localStorage.removeItem(prefix() + creditId);
+  else markSent(sent);
 }

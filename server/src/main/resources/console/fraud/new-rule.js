@@ -145,9 +145,10 @@ async function preview(criteria, signal) {
   return [
     h("h2", {}, "Preview"),
     tiles(
-      ["Clicks to void", count(touched.clicks), `Besides ${count(touched.already_void)} void already`],
+      ["Clicks matched", count(touched.clicks + touched.already_void), `${count(touched.already_void)} void already`],
+      ["Clicks to void", count(touched.clicks)],
+      [inCurrency("Their cost"), money(touched.cost_micros), "What the bills fall by"],
       ["Sealed periods touched", count(sealed)],
-      [inCurrency("Their cost"), money(touched.cost_micros)],
     ),
     criteria.source !== criteria.source?.trim() &&
       notice("warn", "The source begins or ends with a space, which counts as part of it."),

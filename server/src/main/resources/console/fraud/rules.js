@@ -7,13 +7,13 @@ import { may } from "../lib/session.js";
 import { formatExactly, formatSecond } from "../lib/time.js";
 import { confirmed, field, form } from "../ui/forms.js";
 import { loaded, wordsOn } from "../ui/loading.js";
-import { badge, card, facts, given, heading, link, note, notice, tiles } from "../ui/parts.js";
+import { badge, card, facts, given, heading, link, note, notice, roleNote, tiles } from "../ui/parts.js";
 import { numberColumn, pagedTable } from "../ui/table.js";
 
 const REFRESH_MS = 1_500;
 const LIST_REFRESH_MS = 3_000;
 const WHAT_COUNTS =
-  "A rule counts every click that it matches, also one that was void already or has been reinstated since. So its preview and the dashboard may show fewer.";
+  "These figures are of every click that a rule matches, also one that was void already or has been reinstated since. So the bill may fall by less: its preview told by how much.";
 
 /** @type {Record<Api.Rule["state"], [import("../ui/parts.js").Tone, meaning: string]>} */
 const STATES = {
@@ -37,8 +37,8 @@ export function rulesPage({ signal }) {
       cell: (rule) => [criteriaWords(rule), h("div", { class: "muted note" }, rangeWords(rule))],
     },
     { title: "Reason", kind: "text", cell: (rule) => given(rule.reason) },
-    { title: "By", cell: (rule) => rule.created_by },
-    numberColumn("Clicks", (rule) => count(rule.voided_clicks)),
+    { title: "By", cell: (rule) => given(rule.created_by) },
+    numberColumn("Clicks matched", (rule) => count(rule.voided_clicks)),
     numberColumn(inCurrency("Their cost"), (rule) => money(rule.voided_cost_micros)),
   ];
   return [
@@ -49,6 +49,7 @@ export function rulesPage({ signal }) {
         h("a", { class: "button primary", href: href("/rules/new") }, "New rule"),
       ],
     }),
+    !may("fraud") && roleNote("make a rule", "fraud"),
     card(
       "Newest first",
       pagedTable(
@@ -66,7 +67,7 @@ export function rulePage({ values: [id], signal }) {
   // Outside of what is drawn again at each refresh, so that it keeps the focus and what was typed.
   const retraction = h("div");
   const refusal = h("div");
-  const retract = may("fraud") && retractCard(id, refusal, signal);
+  const retract = may("fraud") ? retractCard(id, refusal, signal) : roleNote("retract it", "fraud");
 
   /** @param {Api.Rule} rule */
   function render(rule) {
@@ -76,8 +77,8 @@ export function rulePage({ values: [id], signal }) {
       rule.problem && notice(rule.state === "failed" ? "bad" : "warn", rule.problem),
       tiles(
         ["State", stateBadge(rule), STATES[rule.state][1]],
-        ["Clicks voided", count(rule.voided_clicks)],
-        [inCurrency("Their cost"), money(rule.voided_cost_micros)],
+        ["Clicks matched", count(rule.voided_clicks), "With those that were void already"],
+        [inCurrency("Cost of all matched"), money(rule.voided_cost_micros)],
       ),
       withdrawnNotice(rule),
       note(WHAT_COUNTS),

@@ -13,14 +13,17 @@ const WRITE_TIMEOUT_MS = 8_000;
 /** A node ends a streamed body with this header's text, since proxies can pass one that was cut off for whole. */
 const END_MARK_HEADER = "Clickledger-End-Mark";
 const END_MARK = crypto.getRandomValues(new Uint32Array(4)).join("-");
+const UNAVAILABLE =
+  "The service can't answer at the moment. Give it a minute, and if this lasts, tell whoever runs it.";
 
 export class ApiError extends Error {
   /**
    * @param {number} status 0 if there was no whole answer from a node
    * @param {string} detail
+   * @param {unknown} [cause] the node's own words, where those are only for staff
    */
-  constructor(status, detail) {
-    super(detail);
+  constructor(status, detail, cause) {
+    super(detail, { cause });
     this.status = status;
   }
 
@@ -90,7 +93,7 @@ export async function write(path, value, headers) {
   } catch (error) {
     if (!(error instanceof ApiError) || (error.status > 0 && error.status < 500)) throw error;
     const lead = "The outcome is unknown: this may have taken effect, or still may. It is safe to try again.";
-    throw new ApiError(error.status, `${lead} (${error.message.replace(/\.$/, "")})`);
+    throw new ApiError(error.status, `${lead} (${error.message.replace(/\.$/, "")})`, error.cause);
   }
 }
 
@@ -146,6 +149,8 @@ async function call(url, request, onProgress) {
   if (response.ok && !response.redirected && /^(application\/json|text\/csv)/.test(body.type)) return body;
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   const detail = response.ok ? undefined : detailOf(await body.text());
+  if (detail && (response.status === 429 || response.status >= 500))
+    throw new ApiError(response.status, UNAVAILABLE, detail);
   if (detail) throw new ApiError(response.status, detail);
   throw new ApiError(
     0,

@@ -39,7 +39,11 @@ export function redraw(element, draw) {
   const refocus = noteFocus(element);
   const scrolled = [...element.querySelectorAll(".scroller")].map((scroller) => scroller.scrollLeft);
   const children = flatten(draw()).map((child) => (typeof child === "string" ? new Text(child) : child));
-  [...element.childNodes].filter((old) => !children.includes(old)).forEach((old) => old.remove());
+  const leaving = [...element.childNodes].filter((old) => !children.includes(old));
+  // Removing what has the focus lays out the half-empty page, which would then lose its scrolling.
+  const focused = document.activeElement;
+  if (focused instanceof HTMLElement && leaving.some((old) => old.contains(focused))) focused.blur();
+  leaving.forEach((old) => old.remove());
   children.forEach((child, index) => {
     const there = element.childNodes.item(index);
     if (there !== child) element.insertBefore(child, there);

@@ -8,13 +8,23 @@ let current;
 export async function openSession() {
   /** @type {[Api.Identity, Api.Status, {offsets: Api.Offset[]}]} */
   const [identity, status, zone] = await Promise.all([get("/v1/whoami"), get("/v1/status"), get("/v1/zone")]);
-  // An agency sees one of its advertisers at a time: that of the address, or else the one before.
-  const wanted = /^#\/advertisers\/(\d+)/.exec(location.hash)?.[1] ?? sessionStorage.getItem("advertiser");
-  if (wanted && identity.advertiser_ids?.length > 1 && identity.advertiser_ids.includes(wanted)) {
-    identity.advertiser_id = wanted;
-    sessionStorage.setItem("advertiser", wanted);
-  }
   current = { identity, billing: status.billing, offsets: zone.offsets };
+  followAddress();
+}
+
+/** An agency sees one of its advertisers at a time: that of the address, or else the one before. Says whether that is another now. */
+export function followAddress() {
+  const { identity } = session();
+  const wanted = /^#\/advertisers\/(\d+)/.exec(location.hash)?.[1] ?? sessionStorage.getItem("advertiser");
+  if (!wanted || !(identity.advertiser_ids?.length > 1 && identity.advertiser_ids.includes(wanted))) return false;
+  const isAnother = wanted !== identity.advertiser_id;
+  identity.advertiser_id = wanted;
+  sessionStorage.setItem("advertiser", wanted);
+  return isAnother;
+}
+
+export function isStaff() {
+  return current !== undefined && current.identity.role !== "advertiser";
 }
 
 export function session() {

@@ -1,5 +1,5 @@
 // @ts-check
-import { href, path } from "../lib/address.js";
+import { go, href, path } from "../lib/address.js";
 import { h } from "../lib/dom.js";
 import { may, session } from "../lib/session.js";
 import { themePicker } from "./theme.js";
@@ -37,9 +37,8 @@ export function sections() {
  * What surrounds every page.
  * @param {HTMLElement} main
  * @param {() => void} signOut
- * @param {(advertiser: string) => void} turnTo
  */
-export function frame(main, signOut, turnTo) {
+export function frame(main, signOut) {
   const { identity, billing } = session();
   const role = identity.advertiser_id ? `advertiser ${identity.advertiser_id}` : identity.role;
   return [
@@ -56,7 +55,7 @@ export function frame(main, signOut, turnTo) {
       h(
         "div",
         { class: "account" },
-        identity.advertiser_ids?.length > 1 && advertiserChoice(turnTo),
+        identity.advertiser_ids?.length > 1 && advertiserChoice(),
         h("span", { class: "who" }, h("strong", {}, identity.name), h("span", { class: "muted" }, role)),
         themePicker(),
         h("button", { click: signOut }, "Sign out"),
@@ -81,11 +80,10 @@ export function markSection(pagePath) {
   links.forEach((link) => (link.ariaCurrent = link === current ? "page" : null));
 }
 
-/** @param {(advertiser: string) => void} turnTo */
-function advertiserChoice(turnTo) {
+function advertiserChoice() {
   const { advertiser_id, advertiser_ids } = session().identity;
   const options = advertiser_ids.map((id) => h("option", { value: id, selected: id === advertiser_id }, id));
   const choice = h("select", { name: "advertiser", "aria-label": "Advertiser" }, options);
-  choice.addEventListener("change", () => turnTo(choice.value));
+  choice.addEventListener("change", () => go(href(path`/advertisers/${choice.value}`)));
   return choice;
 }

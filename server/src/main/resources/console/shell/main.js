@@ -1,7 +1,7 @@
 // @ts-check
 import { ApiError, token } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
-import { openSession } from "../lib/session.js";
+import { followAddress, openSession } from "../lib/session.js";
 import { loaded } from "../ui/loading.js";
 import { frame } from "./frame.js";
 import { showPages } from "./router.js";
@@ -30,15 +30,9 @@ function showConsole() {
   const signal = nextScreen();
   const main = h("main");
   addEventListener("unauthorized", () => showSignIn("Your token is no longer valid."), { signal });
-  fill(document.body, frame(main, signOut, turnTo));
+  addEventListener("hashchange", () => followAddress() && showConsole(), { signal });
+  fill(document.body, frame(main, signOut));
   showPages(main, signal);
-}
-
-/** @param {string} advertiser */
-function turnTo(advertiser) {
-  history.replaceState(null, "", `#/advertisers/${advertiser}`);
-  nextScreen();
-  resume();
 }
 
 /** Takes the signed token of a portal's link out of the address, and says whether there was one. */

@@ -15,9 +15,11 @@ import { rulePage, rulesPage } from "../fraud/rules.js";
 import { fill } from "../lib/dom.js";
 import { may, session } from "../lib/session.js";
 import { clusterPage } from "../operator/cluster.js";
-import { describe } from "../ui/loading.js";
+import { describe } from "../ui/errors.js";
 import { heading } from "../ui/parts.js";
 import { markSection, sections } from "./frame.js";
+
+const NEXT_STEP = "Check the address, or choose a section above.";
 
 /**
  * Each page's path, in which `*` is a variable, and the roles that may see it besides operators.
@@ -84,8 +86,11 @@ function render(visit) {
     try {
       return page({ ...visit, values: match.slice(1).map(decodeURIComponent) });
     } catch (error) {
-      return heading("This address can't be read", { about: describe(error) });
+      // The browser's own words, such as "URI malformed", help nobody.
+      const isDamaged = error instanceof URIError || error instanceof RangeError;
+      const why = isDamaged ? "Part of it is damaged or missing." : describe(error);
+      return heading("This address can't be read", { about: `${why} ${NEXT_STEP}` });
     }
   }
-  return heading("No such page", { about: "Check the address, or choose a section above." });
+  return heading("No such page", { about: NEXT_STEP });
 }

@@ -1,6 +1,6 @@
 // @ts-check
 import { fill, h } from "../lib/dom.js";
-import { describe } from "./loading.js";
+import { describe } from "./errors.js";
 import { notice } from "./parts.js";
 
 /** @typedef {Record<string, string | number | boolean | undefined>} Attributes */

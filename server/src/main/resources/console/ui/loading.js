@@ -1,17 +1,12 @@
 // @ts-check
 import { ApiError } from "../lib/api.js";
 import { fill, h, isPressed, redraw, released } from "../lib/dom.js";
+import { describe } from "./errors.js";
 import { notice } from "./parts.js";
 
 const RETRY_MS = 3_000;
 /** With a refresh at least every 5 s, a page tells within 10 s that it is out of date. */
 const PATIENCE_MS = 4_000;
-
-/** @param {unknown} error */
-export function describe(error) {
-  const detail = error instanceof Error ? error.message : String(error);
-  return detail.replace(/^[a-z]+ /, (word) => word[0].toUpperCase() + word.slice(1)).replace(/([^.)])$/, "$1.");
-}
 
 /**
  * A part of a page that waits for data. While a refresh fails, is overdue or would take away selected text, what was shown
@@ -76,7 +71,8 @@ export function loaded(signal, load, render, refreshMs = () => null) {
   /** @param {unknown} error */
   function fail(error) {
     const temporary = error instanceof ApiError && error.isTemporary;
-    const why = [describe(error), temporary && " Trying again…"];
+    const isMisaddressed = error instanceof ApiError && error.status === 400;
+    const why = [describe(error), temporary && " Trying again…", isMisaddressed && " Check the address."];
     held = null;
     if (shown) {
       markStale(why);

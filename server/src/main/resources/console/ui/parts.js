@@ -85,6 +85,15 @@ export function note(...content) {
   return h("p", { class: "muted note" }, content);
 }
 
+/**
+ * Stands in for an action that the reader's role is not offered.
+ * @param {string} act
+ * @param {Api.Role} role
+ */
+export function roleNote(act, role) {
+  return note(`To ${act}, sign in with a token of the role ${role}.`);
+}
+
 /** @param {Content[]} content */
 export function empty(...content) {
   return h("p", { class: "empty" }, content);

@@ -1,4 +1,5 @@
 // @ts-check
+import { changed } from "../lib/address.js";
 import { get } from "../lib/api.js";
 import { fill, h } from "../lib/dom.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
@@ -37,7 +38,7 @@ export function table(columns, rows, whenEmpty = "None.") {
         rows.map((row) =>
           h(
             "tr",
-            {},
+            { tabindex: -1 },
             columns.map((column) => h("td", { class: column.kind, "data-title": column.title }, column.cell(row))),
           ),
         ),
@@ -132,12 +133,54 @@ export function growingTable(signal, list, first, onMore) {
     rows.push(...page[list.field]);
     const more =
       page.next_cursor &&
-      action("Show more", async () => {
-        onMore?.();
-        add(await getPage(signal, list, page.next_cursor));
-      });
+      moreButton(
+        "Show more",
+        () => element,
+        async () => {
+          onMore?.();
+          add(await getPage(signal, list, page.next_cursor));
+        },
+      );
     fill(element, table(list.columns, rows, list.whenEmpty), more);
   }
   add(first);
   return element;
+}
+
+/**
+ * Shows all rows of a card without leaving the page, and notes that in its address.
+ * @param {Visit} visit
+ * @param {string} label
+ * @param {string} title the card's
+ * @param {() => void | Promise<void>} drawAgain
+ */
+export function allRowsButton(visit, label, title, drawAgain) {
+  return moreButton(
+    label,
+    () => document.querySelector(`section[aria-label="${title}"]`),
+    () => {
+      visit.query.rows = "all";
+      history.replaceState(null, "", changed(visit, {}));
+      return drawAgain();
+    },
+  );
+}
+
+/**
+ * Hands the focus on to the first new row, which stands where the button stood.
+ * @param {string} label
+ * @param {() => Element | null} holder of the table, which growing may replace
+ * @param {() => void | Promise<void>} grow
+ */
+function moreButton(label, holder, grow) {
+  const rows = () => holder()?.querySelector("tbody")?.rows ?? [];
+  return action(label, async () => {
+    const shown = rows().length;
+    await grow();
+    const hasMovedOn = document.activeElement !== document.body && !holder()?.contains(document.activeElement);
+    const row = rows()[shown];
+    if (!row || hasMovedOn) return;
+    (row.cells[0].querySelector("a") ?? row).focus({ preventScroll: true });
+    row.scrollIntoView({ block: "nearest" });
+  });
 }

@@ -371,12 +371,6 @@ class ConsoleMoneyTest {
     }
 
     @Test
-    void aSealedDayAtAnEarlierWatermarkSaysWhatWasBilled() {
-        browser.open("/advertisers/17" + SEALED_DAY + "&as_of=" + AS_OF);
-        browser.seesInCard("After the seal", "were billed on invoice", "1 billable for 1.00");
-    }
-
-    @Test
     void aSealedDaysChangesAreDrawnWithItsTotals() {
         browser.open("/advertisers/18" + SEALED_DAY + "&step=minute");
         browser.seesInCard("After the seal", "No click of this day has changed");

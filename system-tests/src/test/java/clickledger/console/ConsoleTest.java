@@ -237,7 +237,7 @@ class ConsoleTest {
         signInAs("finance");
         browser.click("Clicks");
         browser.type("id", "a2" + Keys.ENTER);
-        browser.sees("No click of the last 24 h 5 min has this click_id", "needs its event_time");
+        browser.sees("No click of the last 24 h 5 min has this click id", "needs its event time");
         browser.setTime("event_time", "2027-01-04T12:00:02");
         browser.click("Look up");
         browser.seesInCard("Click", "State billable", "2.000001");
@@ -293,7 +293,7 @@ class ConsoleTest {
 
         browser.click("Apply this rule");
         browser.click("Apply the rule");
-        browser.sees("Clicks voided 3", "Clicks from the source <b>farm");
+        browser.sees("Clicks matched 3 With those", "Clicks from the source <b>farm");
         awaitClicksOf(23, 2);
         browser.click("Retract this rule");
         browser.click("Retract the rule");

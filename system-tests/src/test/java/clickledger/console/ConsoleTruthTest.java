@@ -204,7 +204,7 @@ class ConsoleTruthTest {
         storeClicks(244, "billed-again", "billed-again-too");
         long wide = applyRule(244);
         browser.open("/rules/" + wide);
-        browser.sees("Clicks voided 2", "watching");
+        browser.sees("Clicks matched 2 With those", "watching");
         browser.open("/rules/new");
         browser.setTime("from", "2027-11-09T12:00");
         browser.setTime("to", "2027-11-09T13:00");
@@ -482,7 +482,7 @@ class ConsoleTruthTest {
         storeClicks(46, "again");
         long rule = applyRule(46);
         browser.open("/rules/" + rule);
-        browser.sees("Clicks voided 1");
+        browser.sees("Clicks matched 1 With those");
         cluster.store(
                 "/v1/verdicts",
                 List.of(verdict(
@@ -513,7 +513,7 @@ class ConsoleTruthTest {
 
         browser.seesIn("body", "The late try found it retracted");
         applyInThePage(150);
-        browser.sees("Clicks voided 1", "Retract this rule");
+        browser.sees("Clicks matched 1 With those", "Retract this rule");
     }
 
     @Test
@@ -521,7 +521,7 @@ class ConsoleTruthTest {
         storeClicks(151, "wrong-rule");
         storeClicks(152, "right-rule");
         applyInThePage(151);
-        browser.sees("Clicks voided 1");
+        browser.sees("Clicks matched 1 With those");
         browser.script("sessionStorage.wrong = location.hash");
         applyWithNoAnswer(152);
         browser.script("location.hash = sessionStorage.wrong");
@@ -555,7 +555,7 @@ class ConsoleTruthTest {
 
         applyInThePage(153);
 
-        browser.sees("Clicks voided 1", "Retract this rule");
+        browser.sees("Clicks matched 1 With those", "Retract this rule");
     }
 
     private static void applyWithNoAnswer(long advertiser) {
@@ -572,7 +572,7 @@ class ConsoleTruthTest {
     }
 
     private static void retractInThePage() {
-        browser.sees("Clicks voided 1");
+        browser.sees("Clicks matched 1 With those");
         browser.click("Retract this rule");
         browser.click("Retract the rule");
         browser.sees("All its voids are withdrawn");
@@ -599,7 +599,7 @@ class ConsoleTruthTest {
         storeClicks(47, "void-before", "void-by-rule");
         cluster.store("/v1/verdicts", List.of(verdict("by-hand", "void-before", "void")));
         browser.open("/rules/" + applyRule(47));
-        browser.sees("Clicks voided 2", "also one that was void already");
+        browser.sees("Clicks matched 2 With those", "also one that was void already");
     }
 
     @Test

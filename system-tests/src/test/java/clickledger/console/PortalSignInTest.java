@@ -54,7 +54,7 @@ class PortalSignInTest {
         }
     }
 
-    private static String tokenFor(RSAKey key, String... advertisers) throws JOSEException {
+    static String tokenFor(RSAKey key, String... advertisers) throws JOSEException {
         long now = Instant.now().getEpochSecond();
         SignedJWT token = new SignedJWT(
                 new JWSHeader(JWSAlgorithm.RS256),
