@@ -40,7 +40,7 @@ The simulation's hosts keep their names through a reboot, so only its moves wait
 | test | schedules that failed |
 |---|---|
 | `aMoveThatIsUndoneAtOnceLosesNothing`, whose operator now repeats the word until it is taken | 1 of 1 |
-| `aMoveCanBeUndoneBesideNewMachinesBeforeAnUpgradeIsFinished` | 12 of 12, on three nodes and on five |
+| `aMoveCanBeUndoneBesideNewMachinesBeforeAnUpgradeIsFinished`, now `oneThatWasToldNothingMakesNoQuorumWithTheOldDisk` | 12 of 12, on three nodes and on five |
 | `aNodeThatMissedAMoveMakesNoQuorumOfTheOldDiskAndOneThatKnows` | 9 of 12 |
 
 `HomecomingTest` tries every set of witnesses after up to four changes of two to five voters. `BootMarksTest` has the arrival.

@@ -2,6 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.cluster.identity.MarkFile;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
@@ -18,6 +19,8 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -186,6 +189,15 @@ final class PutBackSchedule {
 
     /** All have heard of the move. But those behind are then replaced by machines that can't reach the second host. */
     void undoAMoveBesideNewMachines() {
+        undoAMoveBesideNewMachines(true);
+    }
+
+    /** As when the voters change before any marks have been passed on. */
+    void undoAMoveBesideUnawareMachines() {
+        undoAMoveBesideNewMachines(false);
+    }
+
+    private void undoAMoveBesideNewMachines(boolean keepPassedMarks) {
         Runnable moveBack = rebooted.moveToAnotherHost();
         SimulatedDisk oldData = rebooted.dataDisk().copy();
         SimulatedDisk oldConfig = rebooted.configDisk().copy();
@@ -200,6 +212,9 @@ final class PutBackSchedule {
                     () -> far.ready() && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(far)));
         }
         behind.forEach(Node::kill);
+        if (!keepPassedMarks) {
+            behind.forEach(PutBackSchedule::forgetPeers);
+        }
         write();
 
         assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
@@ -214,6 +229,17 @@ final class PutBackSchedule {
                 .as("an election with the disk that was left behind")
                 .isFalse();
         demandRefusalUntilTheWitnessesReturn();
+    }
+
+    private static void forgetPeers(Node node) {
+        try {
+            SimulatedDisk config = node.configDisk().copy();
+            assertThat(config.exists(MarkFile.PEERS)).isTrue();
+            config.delete(MarkFile.PEERS);
+            node.mount(node.dataDisk(), config);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** One of those behind knows of the move, but not what was confirmed after it. Only the other reaches both it and the first host. */

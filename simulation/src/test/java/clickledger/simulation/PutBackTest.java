@@ -71,6 +71,12 @@ class PutBackTest {
         run(nodes, PutBackSchedule::undoAMoveBesideNewMachines);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void oneThatWasToldNothingMakesNoQuorumWithTheOldDisk(int nodes) {
+        run(nodes, PutBackSchedule::undoAMoveBesideUnawareMachines);
+    }
+
     @Test
     void aNodeThatMissedAMoveMakesNoQuorumOfTheOldDiskAndOneThatKnows() {
         run(5, PutBackSchedule::undoAMoveBehindAGoBetween);

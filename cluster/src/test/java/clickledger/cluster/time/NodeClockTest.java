@@ -68,8 +68,12 @@ class NodeClockTest {
                         Clocks.Answer.ACCEPTED, outageHours < 12 ? Clocks.Answer.ACCEPTED : Clocks.Answer.RETRY);
         clocks.boxes.forEach(box -> box.clock.gapAccepted());
         clocks.run(30 * MINUTE);
-        assertThat(clocks.box(1).offer(clocks.trueMs))
-                .containsExactly(local || outageHours < 12 ? Answer.ACCEPTED : Answer.RETRY);
+        if (local || outageHours < 12) {
+            assertOffBy(0);
+        } else {
+            assertThat(clocks.box(1).offer(clocks.trueMs)).containsExactly(Answer.RETRY);
+            assertThat(clocks.box(1).clock.status().leaptMs()).isZero();
+        }
     }
 
     @Test

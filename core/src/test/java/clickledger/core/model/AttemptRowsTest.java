@@ -1,5 +1,6 @@
 package clickledger.core.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.ByteWriter;
@@ -76,7 +77,7 @@ class AttemptRowsTest {
     }
 
     @Test
-    void joinedBatchesOfAnyShapeComeBackByRowsAndByRuns() {
+    void joinedBatchesOfAnyShapeComeBackByRowsByRunsAndThroughTheOldForm() {
         AttemptPacker packer = new AttemptPacker();
         for (int seed = 0; seed < 600; seed++) {
             Random random = new Random(seed);
@@ -91,10 +92,15 @@ class AttemptRowsTest {
                 attempts.addAll(batch);
             }
             AttemptRows rows = new AttemptRows(joined.toArray());
+            byte[] old = asVarintRows(attempts);
 
             assertThat(rows.count()).isEqualTo(attempts.size());
             assertThat(inAnyOrder(rows.again(), random)).as("seed %d", seed).isEqualTo(attempts);
             assertThat(byColumns(rows)).as("seed %d", seed).isEqualTo(attempts);
+            assertThat(rows.plainBytes()).as("seed %d", seed).isGreaterThanOrEqualTo(old.length);
+            assertThat(byColumns(new AttemptRows(VarintRows.toBlocks(old, 0))))
+                    .as("seed %d", seed)
+                    .isEqualTo(attempts);
         }
     }
 
@@ -106,6 +112,24 @@ class AttemptRowsTest {
 
             assertThat(Partitions.keyOfPackedId(ClickIds.pack(id), 0)).as(id).isEqualTo(Partitions.keyOfClickId(id));
         }
+    }
+
+    /** As logs before format version 3 hold them. */
+    private static byte[] asVarintRows(List<Attempt> attempts) {
+        ByteWriter out = new ByteWriter(0);
+        for (Attempt attempt : attempts) {
+            byte[] id = ClickIds.pack(attempt.clickId());
+            byte[] source =
+                    attempt.source() == null ? new byte[0] : attempt.source().getBytes(UTF_8);
+            out.write(id, 0, id.length);
+            out.writeUnsigned(attempt.advertiserId());
+            out.writeUnsigned(attempt.adId());
+            out.writeUnsigned(attempt.eventTimeMs());
+            out.writeUnsigned(attempt.costMicros());
+            out.writeUnsigned(attempt.source() == null ? 0 : source.length + 1L);
+            out.write(source, 0, source.length);
+        }
+        return out.toArray();
     }
 
     private static List<Attempt> inAnyOrder(AttemptRows rows, Random random) {
