@@ -239,6 +239,13 @@ class FileReadingTest {
             '12345                 | wrapped
             UUID('0194f6c2')       | wrapped
             Optional[c1]           | wrapped
+            Total                  | footer
+            TOTALS:                | footer
+            Grand Total            | footer
+            Subtotal               | footer
+            Total: 57              | footer
+            (57 rows)              | footer
+            (1 row affected)       | footer
             """)
     void refusesWhatAProgramLeftInPlaceOfAnIdUnlessItIsGuarded(String id, String problem) throws IOException {
         assertThat(run("import", HEADER + id + ",1,1,1799150403000,1,\n", UTF_8))

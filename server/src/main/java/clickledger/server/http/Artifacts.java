@@ -28,6 +28,9 @@ public final class Artifacts {
                     "is a mark for no value"),
             new Kind("#[A-Z/0_ ]+[!?]|#N/?[A-Z]{1,2}|#GETTING_DATA|#Error|#{2,}|Err:\\d+", "is a spreadsheet's error"),
             new Kind(
+                    "(?i)(grand |sub-?)?totals?(:.*| \\d+)?|\\(\\d+ rows?( affected)?\\)",
+                    "is a report's footer; delete that line"),
+            new Kind(
                     "(?i:\\$?\\{+ ?NAME ?}+|%+NAME%+|\\[NAME]|(%24|\\$)?(%[57]B)+NAME(%[57]D)+|[\\W_]*click[\\W_]*id[\\W_]*)"
                                     .replace("NAME", MACRO_NAME)
                             + "|__[A-Z_]+\\d{0,2}__",
