@@ -151,6 +151,25 @@ class S3FaultsTest {
         assertThat(store.list("")).containsExactly("a");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Text/HTML", "text/plain", "application/json; charset=utf-8"})
+    void soIsItsNoticeOfAnotherType(String type) throws IOException {
+        script.addAll(List.of(answer(200, "one"), typed(type, answer(200, "back soon")), answer(200, "two")));
+        store.get("a");
+
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("two");
+    }
+
+    @Test
+    void anObjectThatWasCopiedAsTextIsRead() throws IOException {
+        script.add(call -> {
+            call.getResponseHeaders().set("ETag", "\"1-1\"");
+            typed("text/plain", answer(200, "one")).handle(call);
+        });
+
+        assertThat(store.get("a").orElseThrow()).asString(UTF_8).isEqualTo("one");
+    }
+
     @Test
     void theBucketsOwnTimeoutIsAskedAgain() throws IOException {
         script.addAll(List.of(answer(200, "one"), error(408, "Timeout"), answer(200, "two")));
@@ -244,6 +263,13 @@ class S3FaultsTest {
             call.getResponseHeaders().set("Content-Type", "text/html; charset=utf-8");
             answer(status, call.getRequestMethod().equals("HEAD") ? "" : "<h1>Back soon</h1>")
                     .handle(call);
+        };
+    }
+
+    private static HttpHandler typed(String type, HttpHandler answer) {
+        return call -> {
+            call.getResponseHeaders().set("Content-Type", type);
+            answer.handle(call);
         };
     }
 
