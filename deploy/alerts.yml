@@ -14,6 +14,15 @@ groups:
           summary: "No node answers."
           runbook: docs/runbooks.md#clusterdown
 
+      # Rules run in order, so a cause stands above a symptom that waits as long.
+      - alert: DiskInDoubt
+        expr: count by (job) (clickledger_replicas_in_doubt > 0)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes can't tell whether their disk is an old copy, and shards wait for them."
+          runbook: docs/runbooks.md#diskindoubt
+
       - alert: ShardHasNoLeader
         expr: |
           count by (job) (max by (job, shard) (clickledger_shard_has_leader) == 0)
@@ -23,14 +32,6 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader."
           runbook: docs/runbooks.md#shardhasnoleader
-
-      - alert: DiskInDoubt
-        expr: count by (job) (clickledger_replicas_in_doubt > 0)
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $value }} nodes can't tell whether their disk is an old copy, and shards wait for them."
-          runbook: docs/runbooks.md#diskindoubt
 
       - alert: WritesRefused
         expr: |
@@ -310,11 +311,13 @@ groups:
           summary: "The clock of {{ $labels.instance }} is more than 2 s from the others'."
           runbook: docs/runbooks.md#clockwrong
 
+      # Its last two minutes are a wait, in which senders come back after an outage.
       - alert: ClicksStopped
         expr: |
-          sum by (job) (increase(clickledger_gateway_attempts_total[10m])) == 0
+          sum by (job) (increase(clickledger_gateway_attempts_total[8m])) == 0
             and sum by (job) (increase(clickledger_gateway_attempts_total[1d])) > 10000
             unless on (job) ALERTS{alertname=~"ShardHasNoLeader|DiskInDoubt|CertificateInvalid", alertstate="firing"}
+        for: 2m
         labels: {severity: page}
         annotations:
           summary: "No click has arrived for ten minutes."

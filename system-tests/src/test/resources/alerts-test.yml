@@ -169,6 +169,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 40m
         exp_samples: [{labels: '{alertname="WatermarkLagging"}', value: 1}]
+  - name: a disk in doubt sends no second page at its start, nor an outage at its end
+    interval: 1m
+    input_series:
+      - {series: 'clickledger_shard_has_leader{job="clickledger", shard="a"}', values: 1x20 0x20 1x10}
+      - {series: 'clickledger_replicas_in_doubt{job="clickledger"}', values: 0x20 3x20 0x10}
+      - {series: 'clickledger_gateway_attempts_total{job="clickledger", result="accepted"}', values: 0+1000x20 20000x21 21000+1000x9}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing", severity="page"}[50m]))
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="DiskInDoubt"}', value: 1}]
   - name: a fault of every node sends one page, which names the nodes if status can't
     interval: 1m
     input_series:
