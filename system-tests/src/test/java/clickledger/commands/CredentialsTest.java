@@ -73,6 +73,15 @@ class CredentialsTest {
                             .err())
                     .contains("begin its URL with https://")
                     .doesNotContain("still trying");
+            Path file = Files.writeString(
+                    directory.resolve("clicks.csv"),
+                    "click_id,advertiser_id,ad_id,event_time,cost_micros\nc1,17,4211,1799150403000,250000\n");
+            assertThat(clickledger("import", file, "--url", url.replace("https", "http"))
+                            .err())
+                    .contains("begin its URL with https://")
+                    .doesNotContain("unconfirmed");
+            assertThat(clickledger("periods --url", url.replace("https://", "")).err())
+                    .contains("is not an http:// or https:// URL");
             assertThat(clickledger("periods --url", url).err()).contains("ca.pem with --ca");
         }
     }

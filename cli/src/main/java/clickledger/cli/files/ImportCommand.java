@@ -6,6 +6,7 @@ import clickledger.client.ApiException;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
+import clickledger.client.http.Response;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,16 +73,21 @@ public final class ImportCommand implements Callable<Integer> {
 
         @Override
         public void start(ClickLedgerClient client, Output output) throws IOException {
+            // A cluster that is away may come back, but a certificate or a URL won't mend itself.
+            Response answer;
             try {
-                client.request("GET", "/v1/whoami", null);
+                answer = client.request("GET", "/v1/whoami", null);
             } catch (ApiException unanswered) {
-                // A cluster that is away may come back, but a certificate or a URL won't mend itself.
-                if ("https_only".equals(unanswered.code())
-                        || Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
-                                .anyMatch(SSLException.class::isInstance)) {
+                if (Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(SSLException.class::isInstance)) {
                     throw unanswered;
                 }
                 output.progress("%s; trying on", String.valueOf(unanswered.getMessage()));
+                return;
+            }
+            ApiException refusal = ApiException.of(answer);
+            if ("https_only".equals(refusal.code())) {
+                throw refusal;
             }
         }
 

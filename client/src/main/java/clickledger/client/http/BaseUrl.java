@@ -17,12 +17,20 @@ public record BaseUrl(boolean secure, String authority, String host, int port, S
 
     private static final int MAX_PORT = 0xFFFF;
 
+    /** {@link URI#create} would blame an "illegal character" in {@code 10.0.0.1:7400}. */
+    public static URI uriOf(String url) {
+        if (!url.contains("://")) {
+            throw notHttp(url);
+        }
+        return URI.create(url);
+    }
+
     public static BaseUrl of(URI url) {
         String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
         boolean secure = scheme.equals("https");
         String authority = url.getRawAuthority();
         if (authority == null || !(secure || scheme.equals("http"))) {
-            throw new IllegalArgumentException("'" + url + "' is not an http:// or https:// URL");
+            throw notHttp(url.toString());
         }
         if (authority.contains("@") || url.getRawQuery() != null || url.getRawFragment() != null) {
             // Not quoted, since it may hold a password.
@@ -35,6 +43,10 @@ public record BaseUrl(boolean secure, String authority, String host, int port, S
         }
         return new BaseUrl(
                 secure, authority, parts.group(1), port, url.getRawPath().replaceFirst("/+$", ""));
+    }
+
+    private static IllegalArgumentException notHttp(String url) {
+        return new IllegalArgumentException("'" + url + "' is not an http:// or https:// URL");
     }
 
     boolean isSamePlaceAs(BaseUrl other) {
