@@ -73,6 +73,11 @@ Loading is still several times the floor. It was not profiled; each byte is copi
 
 0.4.1 started on a folder with saved stripes before `upgrade finish`, deleted them, and found all 2,445 duplicates, with 45 million ids.
 
+### What it costs
+
+`IdIndexBenchmark` ran the parent commit and this change in turn, on four cores of a busy machine. At 30 million ids an attempt took 533, 545 and 421 ns before, and 422, 480 and 424 after. That leaves out the saving.
+A cluster's top rate, and its p99 with no fault while stripes are saved, have not been compared.
+
 ## What went wrong on the way
 
 - Three tests of wrongly loaded stripes passed with the checks taken out. A part that had been saved with room to grow looked too large on loading, and was built again at once.
