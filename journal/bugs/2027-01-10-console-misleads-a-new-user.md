@@ -13,11 +13,11 @@ Found by trying 0.4.1 in Chromium. No total was wrong, but the first two could m
 | An agency's picker said 23 above 17's invoice | The address was read only at sign-in | It is read at each change, and the picker only changes the address |
 | An invoice had no subtotal for earlier days | | The printed copy's summary |
 | "Show all" and "Show more" lost the place and the focus | One loaded the page anew, and the other removed the focused button | Lists grow in place, and the first new row gets the focus |
-| A rule said 124 voided, and its preview 120 | A rule also counts clicks that were void already | Both show "Clicks matched" |
+| A rule said 124 voided, and its preview 120 | A rule also counts clicks that were void already | Both show "Clicks matched" and their cost |
 | API names, "URI malformed", "no leader in reach" | Errors were shown as they came | `ui/errors.js` words them for all pages. Only staff see the node's words for a 429 or 5xx |
 
-**Still different.** A rule's money is that of all matched clicks, and its preview's is what the bills fall by. The page says so. For one figure, the rule would have to log
-which of its voids changed a click, or the shards would have to sum the cost of void clicks for a preview. Both change a format.
+**The rule's money.** A rule sums all matched clicks, and a preview only what the bills fall by. For one figure, either the rule logs which of its voids changed a click, or the shards
+sum the cost of void clicks for a preview. The second changes only a message, so it was built. The control leader asks for it, since shards hear of an upgrade's end at different moments.
 
 **Choices.** A displaced entry is told from a repeat by its amount alone. Comparing all fields would call a repeat with a retyped reason "not stored", and so ask for the money twice.
 The price is that two entries of one amount for different ads pass for one, as before, if the first never arrives.

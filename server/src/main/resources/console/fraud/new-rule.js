@@ -142,10 +142,12 @@ async function preview(criteria, signal) {
   ];
   /** @type {HTMLElement} */
   const button = action("Apply this rule", () => apply(criteria, () => button.isConnected, signal), "danger");
+  const voidCost = touched.already_void_cost_micros ?? null;
   return [
     h("h2", {}, "Preview"),
     tiles(
       ["Clicks matched", count(touched.clicks + touched.already_void), `${count(touched.already_void)} void already`],
+      [inCurrency("Cost of all matched"), voidCost === null ? "Unknown" : money(touched.cost_micros + voidCost)],
       ["Clicks to void", count(touched.clicks)],
       [inCurrency("Their cost"), money(touched.cost_micros), "What the bills fall by"],
       ["Sealed periods touched", count(sealed)],

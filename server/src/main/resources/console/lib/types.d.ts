@@ -324,6 +324,7 @@ declare namespace Api {
     clicks: number;
     cost_micros: bigint;
     already_void: number;
+    already_void_cost_micros: bigint | null;
     periods: PeriodPreview[];
   }
 

@@ -259,7 +259,7 @@ class ConsoleClarityTest {
         cluster.store("/v1/verdicts", List.of(verdict("by-hand", "r1", "void")));
         cluster.publish();
         previewRule("2027-01-07T08:00", "advertiser_id");
-        browser.sees("Clicks to void 1", "Clicks matched 2");
+        browser.sees("Clicks to void 1", "Clicks matched 2", "Cost of all matched (USD) 2.00", "Their cost (USD) 1.00");
         browser.click("Apply this rule");
         browser.click("Apply the rule");
         browser.sees("Retract this rule", "Clicks matched 2", "Cost of all matched (USD) 2.00");

@@ -130,7 +130,8 @@ public final class Search {
             boolean voidApart,
             long fromPosition,
             long endPosition,
-            @Since(3) boolean bySource)
+            @Since(3) boolean bySource,
+            @Since(5) boolean withVoidCost)
             implements Request<ClickSums> {
         @Override
         public Lane lane() {
@@ -147,14 +148,16 @@ public final class Search {
             int clicks,
             long costMicros,
             int voidClicks,
-            @Since(4) int periodsLate) {
+            @Since(4) int periodsLate,
+            @Since(5) long voidCostMicros) {
         ClickSum plus(ClickSum other) {
             return new ClickSum(
                     burst,
                     clicks + other.clicks,
                     costMicros + other.costMicros,
                     voidClicks + other.voidClicks,
-                    periodsLate);
+                    periodsLate,
+                    voidCostMicros + other.voidCostMicros);
         }
     }
 

@@ -214,8 +214,14 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
                         : Burst.ofMinute(row.attempt());
                 int late = periodsLate.applyAsInt(row);
                 ClickSum one = isVoid.test(row.attempt())
-                        ? new ClickSum(burst, 0, 0, 1, late)
-                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0, late);
+                        ? new ClickSum(
+                                burst,
+                                0,
+                                0,
+                                1,
+                                late,
+                                sum.withVoidCost() ? row.attempt().costMicros() : 0)
+                        : new ClickSum(burst, 1, row.attempt().costMicros(), 0, late, 0);
                 sums.merge(new Key(burst, late), one, ClickSum::plus);
             }
         }

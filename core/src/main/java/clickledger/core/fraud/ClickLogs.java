@@ -6,6 +6,7 @@ import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
+import clickledger.core.io.FormatGate;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ShardMap;
@@ -177,7 +178,16 @@ record ClickLogs(
         return each(shard -> walk(
                 from.get(shard),
                 end.get(shard),
-                at -> search(shard, new Search.SumClicks(filter, buckets, voidApart, at, end.get(shard), bySource))
+                at -> search(
+                                shard,
+                                new Search.SumClicks(
+                                        filter,
+                                        buckets,
+                                        voidApart,
+                                        at,
+                                        end.get(shard),
+                                        bySource,
+                                        voidApart && context.allows(FormatGate.COST_OF_VOID_CLICKS)))
                         .thenApply(part -> {
                             part.sums().forEach(into);
                             return part.nextPosition();

@@ -22,10 +22,12 @@ final class PreviewSums {
 
     private final BillingCalendar calendar;
     private final boolean bySource;
+    private final boolean withVoidCost;
     private final SortedMap<Integer, PeriodShare> periods = new TreeMap<>();
     private final Map<@Nullable String, SourceShare> sources = new HashMap<>();
 
-    PreviewSums(BillingCalendar calendar, boolean bySource) {
+    PreviewSums(BillingCalendar calendar, boolean bySource, boolean withVoidCost) {
+        this.withVoidCost = withVoidCost;
         this.calendar = calendar;
         this.bySource = bySource;
     }
@@ -35,12 +37,18 @@ final class PreviewSums {
         BigInteger costMicros = BigInteger.valueOf(sum.costMicros());
         periods.merge(
                 period,
-                new PeriodShare(period, sum.clicks(), costMicros, sum.voidClicks()),
+                new PeriodShare(
+                        period,
+                        sum.clicks(),
+                        costMicros,
+                        sum.voidClicks(),
+                        withVoidCost ? BigInteger.valueOf(sum.voidCostMicros()) : null),
                 (one, other) -> new PeriodShare(
                         period,
                         one.clicks() + other.clicks(),
                         one.costMicros().add(other.costMicros()),
-                        one.alreadyVoid() + other.alreadyVoid()));
+                        one.alreadyVoid() + other.alreadyVoid(),
+                        PeriodShare.voidCostOf(List.of(one, other))));
         if (bySource && sum.clicks() > 0) {
             String source = sum.burst().source();
             sources.merge(

@@ -1,6 +1,7 @@
 package clickledger.core.fraud;
 
 import clickledger.core.fraud.RuleRequests.Touched;
+import clickledger.core.io.FormatGate;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
@@ -48,7 +49,8 @@ final class Previews {
 
     private CompletableFuture<Touched> sum(
             RuleTerms terms, boolean bySource, ClickLogs logs, BurstRoom.Seat seat, ByShard<Long> end) {
-        PreviewSums sums = new PreviewSums(context.spec().calendar(), bySource);
+        PreviewSums sums =
+                new PreviewSums(context.spec().calendar(), bySource, context.allows(FormatGate.COST_OF_VOID_CLICKS));
         Integer limit = terms.maxClicksPerMinute();
         CompletableFuture<?> summed = limit == null
                 ? logs.sumWithVoidApart(terms.filter(), null, bySource, end, sums::add)

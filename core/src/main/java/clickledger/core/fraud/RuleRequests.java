@@ -62,6 +62,22 @@ public final class RuleRequests {
     /** Of the clicks that are not void yet. */
     public record SourceShare(@Nullable String source, long clicks, BigInteger costMicros) {}
 
-    /** The matching clicks that are void already count only in {@code alreadyVoid}, since they would change no figure. */
-    public record PeriodShare(int period, long clicks, BigInteger costMicros, long alreadyVoid) {}
+    /** The matching clicks that are void already are counted apart, since they would change no figure. Their cost is null amid an upgrade. */
+    public record PeriodShare(
+            int period,
+            long clicks,
+            BigInteger costMicros,
+            long alreadyVoid,
+            @Since(5) @Nullable BigInteger alreadyVoidCostMicros) {
+        public static @Nullable BigInteger voidCostOf(List<PeriodShare> shares) {
+            BigInteger total = BigInteger.ZERO;
+            for (PeriodShare share : shares) {
+                if (share.alreadyVoidCostMicros == null) {
+                    return null;
+                }
+                total = total.add(share.alreadyVoidCostMicros);
+            }
+            return total;
+        }
+    }
 }

@@ -5,6 +5,9 @@ package clickledger.core.io;
  * a request or choose an encoding. It never chooses older rules.
  */
 public enum FormatGate {
+    /** A rule's preview tells what the clicks that are void already had cost. Until then that is null. */
+    COST_OF_VOID_CLICKS(5),
+
     /** A replica serves while it builds its table of ids, and says so. Until then it has not caught up before it can lead. */
     SERVING_WHILE_BUILDING(5),
 

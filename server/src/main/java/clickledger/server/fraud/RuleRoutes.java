@@ -130,6 +130,7 @@ public final class RuleRoutes {
             long clicks,
             BigInteger costMicros,
             long alreadyVoid,
+            @Nullable BigInteger alreadyVoidCostMicros,
             List<PreviewedPeriod> periods,
             @Nullable ExistingRule existingRule,
             @Nullable List<RuleRequests.SourceShare> sources,
@@ -209,6 +210,7 @@ public final class RuleRoutes {
                                         0,
                                         BigInteger.ZERO,
                                         preview.alreadyVoid(),
+                                        preview.alreadyVoidCostMicros(),
                                         List.of(),
                                         new ExistingRule(rule.id(), preview.clicks()),
                                         groupBy == null ? null : List.of(),
@@ -234,6 +236,7 @@ public final class RuleRoutes {
                 shares.stream().mapToLong(PeriodShare::clicks).sum(),
                 shares.stream().map(PeriodShare::costMicros).reduce(BigInteger.ZERO, BigInteger::add),
                 shares.stream().mapToLong(PeriodShare::alreadyVoid).sum(),
+                PeriodShare.voidCostOf(shares),
                 shares.stream()
                         .filter(share -> share.clicks() > 0)
                         .map(share -> new PreviewedPeriod(

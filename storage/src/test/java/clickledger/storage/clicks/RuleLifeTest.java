@@ -57,6 +57,10 @@ class RuleLifeTest {
     private Function<Request<?>, CompletableFuture<?>> interception = _ -> null;
 
     private final LoneControl control = new LoneControl(shard.spec()) {
+        @Override
+        public int formatVersion() {
+            return shard.formatVersion;
+        }
 
         @Override
         @SuppressWarnings("unchecked")
@@ -865,10 +869,17 @@ class RuleLifeTest {
 
         assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())
                 .as("yesterday's click came after that day's cut")
-                .containsExactly(new RuleRequests.PeriodShare(today, 4, BigInteger.valueOf(20), 2));
+                .containsExactly(
+                        new RuleRequests.PeriodShare(today, 4, BigInteger.valueOf(20), 2, BigInteger.valueOf(10)));
 
         assertThat(preview(limited(1, 2)).periods())
-                .containsExactly(new RuleRequests.PeriodShare(today, 2, BigInteger.valueOf(10), 1));
+                .containsExactly(
+                        new RuleRequests.PeriodShare(today, 2, BigInteger.valueOf(10), 1, BigInteger.valueOf(5)));
+
+        shard.formatVersion = 4;
+        assertThat(preview(limited(1, 2)).periods())
+                .as("amid an upgrade")
+                .containsExactly(new RuleRequests.PeriodShare(today, 2, BigInteger.valueOf(10), 1, null));
     }
 
     @Test
@@ -958,8 +969,8 @@ class RuleLifeTest {
                 CompletableFuture.completedFuture(new Search.ClickSums(
                         IntStream.of(sum.buckets())
                                 .flatMap(bucket -> IntStream.range(bucket, bucket + 2 / clicksEach))
-                                .mapToObj(ad ->
-                                        new Search.ClickSum(new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0, 0))
+                                .mapToObj(ad -> new Search.ClickSum(
+                                        new Search.Burst(null, 1, ad, minute), clicksEach, 5, 0, 0, 0))
                                 .toList(),
                         sum.endPosition()));
             default -> null;

@@ -287,7 +287,8 @@ class RuleMemoryTest {
                 .sorted()
                 .toArray();
 
-        Search.ClickSums step = shard.call(new Search.SumClicks(terms(1).filter(), buckets, false, 0, 30_000, false));
+        Search.ClickSums step =
+                shard.call(new Search.SumClicks(terms(1).filter(), buckets, false, 0, 30_000, false, false));
 
         assertThat(step.sums()).isNotEmpty().hasSize((int) step.nextPosition());
         assertThat(Wire.encode(step).length).isLessThan(Search.STEP_BYTES / 3);
