@@ -256,7 +256,7 @@ public final class NodeClock {
 
     /** To name the cluster time itself is the repeat of a step, if there was one. Otherwise it says that the machines are wrong. */
     private boolean isStep(long byMs, long elapsedMs) {
-        boolean mayRepeat = isHeldByGap(elapsedMs) || leaps.sumOfLastMs(ClickRules.MAX_AHEAD_MS) > 0;
+        boolean mayRepeat = isHeldByGap(elapsedMs) || leaps.hasOperatorsInLast(ClickRules.MAX_AHEAD_MS);
         return byMs > (mayRepeat ? -ClickRules.MAX_AHEAD_MS : ClickRules.MAX_AHEAD_MS);
     }
 

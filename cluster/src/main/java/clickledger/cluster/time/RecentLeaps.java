@@ -46,6 +46,10 @@ public record RecentLeaps(long totalMs, List<Leap> ofLastDay) {
                 totalMs, ofLastDay.stream().filter(leap -> !leap.isOperators).toList());
     }
 
+    boolean hasOperatorsInLast(long periodMs) {
+        return ofLastDay.stream().anyMatch(leap -> leap.isOperators && leap.ageMs < periodMs);
+    }
+
     long sumOfLastMs(long periodMs) {
         return ofLastDay.stream()
                 .filter(leap -> leap.ageMs < periodMs)

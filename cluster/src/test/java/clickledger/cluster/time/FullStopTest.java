@@ -209,6 +209,7 @@ class FullStopTest {
         clock.confirm(stoodMs + 12 * HOUR);
         clocks.run(SECOND);
         assertBehindBy(18 * HOUR);
+        clocks.box(3).clock.confirm(stoodMs + 12 * HOUR);
         assertThatThrownBy(() -> clocks.box(2).clock.confirm(stoodMs + DAY)).hasMessageContaining("a time on the way");
 
         clocks.run(MINUTE);
@@ -216,6 +217,16 @@ class FullStopTest {
         clocks.run(SECOND);
         assertBehindBy(6 * HOUR);
         assertThat(clock.status().nextStep()).isEmpty();
+    }
+
+    @Test
+    void theTrueTimeIsNoRepeatedStepAfterALeapThatNoOperatorMade() {
+        stop(10 * SECOND);
+        clocks.setAllWallErrors(3 * DAY);
+        clocks.run(2 * SECOND);
+
+        clocks.boxes.forEach(box ->
+                assertThatThrownBy(() -> box.clock.confirm(clocks.trueMs)).hasMessageContaining("over 5 min"));
     }
 
     @Test
