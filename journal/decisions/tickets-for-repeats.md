@@ -28,6 +28,18 @@ So a ticket is a random number for the node's run, plus the call's number, scatt
 
 Verdicts have tickets too. The log names a request only if it holds it whole, since only then is its answer the entry's outcome. Credits have none: their repeats are not stored, but may be answered `duplicate`.
 
+## Measured
+
+Three real nodes on four shared cores took 1,020,305 new clicks through node 1, at 30,000 a second. Nodes 2 and 3 were paused in turn, eight times for a second (`experiments/overload/repeats.sh`).
+The builds alternated. The sender repeated nothing, and all totals were exact.
+
+| | 0.4.1 | with tickets |
+|---|---|---|
+| Answered `duplicate` | 260, 1,297, 336 | 0, 0, 0 |
+| Longest gap, ms | 267, 482, 380 | 432, 330, 341 |
+
+The run on 96 machines was not repeated. Three overloaded nodes on one machine seldom repeat a write, so tickets showed no gain in their rate.
+
 ## Tests
 
 `RepeatedWriteTest` loses every first answer, moves the lead twelve times under load, and pauses a leader. It expects no `duplicate`, and each item once in the archive. With no tickets, 8 of its 13 cases failed;
