@@ -26,6 +26,8 @@ A leader is told that it leads only once it has applied every earlier entry. So 
 The memory is no part of the shard's state. A checkpoint doesn't have it, and forgetting is safe: the repeat is stored again, as before. The opposite error would confirm clicks that were never stored.
 So a ticket is a random number for the node's run, plus the call's number, scattered over 64 bits, plus a hash of the items.
 
+The 6 s cover an ordinary write's 4. A backfill is repeated for 12 s, so after a cut of 8 s its rows were still stored twice and answered `duplicate`. Keeping answers for 14 s would end that.
+
 Verdicts have tickets too. The log names a request only if it holds it whole, since only then is its answer the entry's outcome. Credits have none: their repeats are not stored, but may be answered `duplicate`.
 
 ## Measured
