@@ -76,7 +76,15 @@ Loading is still several times the floor. It was not profiled; each byte is copi
 ### What it costs
 
 `IdIndexBenchmark` ran the parent commit and this change in turn, on four cores of a busy machine. At 30 million ids an attempt took 533, 545 and 421 ns before, and 422, 480 and 424 after. That leaves out the saving.
-A cluster's top rate, and its p99 with no fault while stripes are saved, have not been compared.
+
+For that, three nodes on those four cores held about 70 million ids and took 50,000 attempts/s. Before every other run their saved stripes were deleted, so that they saved throughout.
+
+| | p99, ms | CPU an attempt, µs |
+|---|---|---|
+| Nothing to save | 15, 20, 33 | 14.0, 13.7, 13.1 |
+| Saving | 48, 19, 15 | 14.1, 15.5, 13.4 |
+
+The noise is larger than any difference. A whole saved table took about 4 bytes an id. Its stripes were a seventh of those at 500 million ids. A cluster's top rate has not been compared.
 
 ## What went wrong on the way
 
