@@ -59,3 +59,6 @@ and had the parent audited 5 s later. But a replica asks for a lost file every 1
 
 `WrongDecisionTest` then failed after an unrelated change, since none of three seeds told of a mend for one planted fault. In those seeds the plant had made nothing wrong: its four strikes met rejected rows, or claimed
 a segment that did not exist, which a replica ignores. Seven of 24 seeds of that fault tell of no mend, so three seeds fail about one reshuffle in forty. It now runs ten seeds of each fault, the old three among them.
+
+**A cost that is still open.** Seven seeds in `WrongStateTest` and `ConsensusSimulationTest` were pinned because they once reached a bug. With the new streams they probably reach it no more; that was not checked.
+Each needs a scripted case, which no reshuffle can undo.
