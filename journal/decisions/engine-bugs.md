@@ -49,3 +49,8 @@ The guess was that the older release would be the safe one. It has no such dicti
 - **A crash counts.** A file says that the work has failed for as long as it runs. So two kills in the middle of one day's recount also choose the plain plan, which costs a tenth more.
 - **A statement that hangs** is left for another replica, as before. It counts only once its node is restarted.
 - Turning the whole optimizer off was not tried: it would read every column of every file for each statement.
+
+## Tried on real nodes
+
+- **The real bug as the planted one.** This code with DuckDB 2.0.0, on the day that never sealed, with 8 threads: two recounts failed, `status` showed the error and "it will try the plain plan", and the day sealed 46 s later.
+- **Large days on 2.0.1,** by [`day.sh`](../experiments/large-days/day.sh): 13 seeds of 50 million attempts a day with 8 to 16 threads, that day's among them, and one of 500 million. All sealed with no failed recount and no adjustment.
