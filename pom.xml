@@ -8,6 +8,7 @@
 
   <modules>
     <module>raft</module>
+    <module>blocks</module>
     <module>core</module>
     <module>testkit</module>
     <module>storage</module>

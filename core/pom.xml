@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>clickledger</groupId>
+      <artifactId>clickledger-blocks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package clickledger.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.StoreAttempts;
@@ -16,7 +17,6 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.archive.RecountEvidence;
 import clickledger.core.clicks.ids.ArchivedRows;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;

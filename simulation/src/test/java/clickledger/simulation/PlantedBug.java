@@ -2,11 +2,11 @@ package clickledger.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.CopySegment;
 import clickledger.core.clicks.archive.ReadManifest;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;

@@ -68,6 +68,8 @@ class LayeringTest {
                 .consideringOnlyDependenciesInLayers()
                 .layer("raft")
                 .definedBy("clickledger.raft..")
+                .layer("blocks")
+                .definedBy("clickledger.blocks..")
                 .layer("core")
                 .definedBy("clickledger.core..")
                 .layer("storage")
@@ -88,18 +90,20 @@ class LayeringTest {
                 .definedBy("clickledger.cli..")
                 .whereLayer("raft")
                 .mayNotAccessAnyLayer()
-                .whereLayer("core")
+                .whereLayer("blocks")
                 .mayNotAccessAnyLayer()
+                .whereLayer("core")
+                .mayOnlyAccessLayers("blocks")
                 .whereLayer("storage")
-                .mayOnlyAccessLayers("core")
+                .mayOnlyAccessLayers("blocks", "core")
                 .whereLayer("recount")
                 .mayNotAccessAnyLayer()
                 .whereLayer("cluster")
-                .mayOnlyAccessLayers("raft", "core", "storage")
+                .mayOnlyAccessLayers("raft", "blocks", "core", "storage")
                 .whereLayer("server")
-                .mayOnlyAccessLayers("core", "storage", "recount", "cluster")
+                .mayOnlyAccessLayers("blocks", "core", "storage", "recount", "cluster")
                 .whereLayer("client")
-                .mayNotAccessAnyLayer()
+                .mayOnlyAccessLayers("blocks")
                 .whereLayer("benchmark rig")
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("load generator")
@@ -226,6 +230,7 @@ class LayeringTest {
                 .that()
                 .resideInAnyPackage(
                         "clickledger.raft..",
+                        "clickledger.blocks..",
                         "clickledger.core..",
                         "clickledger.storage..",
                         "clickledger.cluster.group..",

@@ -1,10 +1,10 @@
 package clickledger.cli.files;
 
+import clickledger.blocks.ClickIds;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Verdict;
-import clickledger.core.model.ClickIds;
 import clickledger.server.http.Values;
 import clickledger.server.ingest.UnknownFields;
 import java.io.IOException;

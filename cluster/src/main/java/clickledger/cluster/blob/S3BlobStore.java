@@ -1,7 +1,7 @@
 package clickledger.cluster.blob;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.cluster.config.BucketUrl;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

@@ -1,9 +1,9 @@
 package clickledger.cluster.group;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.cluster.log.LogPayload;
 import clickledger.cluster.log.Mark;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
 import clickledger.core.replica.Done;

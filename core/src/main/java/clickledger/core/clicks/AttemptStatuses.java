@@ -1,6 +1,6 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;

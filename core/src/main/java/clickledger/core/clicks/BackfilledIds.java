@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.StoredAttempt;
@@ -11,7 +12,6 @@ import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;

@@ -1,12 +1,12 @@
 package clickledger.core.clicks;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.verdicts.Lineages;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;

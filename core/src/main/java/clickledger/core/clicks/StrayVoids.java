@@ -1,12 +1,12 @@
 package clickledger.core.clicks;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;

@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.replica.Ticketed;
 import java.util.ArrayList;
 import java.util.Arrays;

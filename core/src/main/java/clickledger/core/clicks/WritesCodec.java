@@ -1,12 +1,12 @@
 package clickledger.core.clicks;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Links;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -2,8 +2,8 @@ package clickledger.core.credits;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package clickledger.core.credits;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.model.BillingCalendar;
 import java.util.ArrayList;
 import java.util.List;

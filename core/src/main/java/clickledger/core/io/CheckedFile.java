@@ -1,5 +1,6 @@
 package clickledger.core.io;
 
+import clickledger.blocks.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

@@ -1,5 +1,7 @@
 package clickledger.core.io;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,5 +1,7 @@
 package clickledger.core.io;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.lang.reflect.Constructor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package clickledger.core.ledger;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
-import clickledger.core.io.Varints;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.Varints;
 
 /**
  * A cursor over packed deltas: the form in which counted clicks travel from a click shard to a ledger shard. A row is

@@ -1,7 +1,7 @@
 package clickledger.core.ledger;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package clickledger.core.migration;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatException;
 import clickledger.core.io.Header;
 import clickledger.core.model.AttemptRows;

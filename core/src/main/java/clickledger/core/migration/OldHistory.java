@@ -3,6 +3,7 @@ package clickledger.core.migration;
 import static clickledger.core.clicks.verdicts.HistoryCodec.readAge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.ByteReader;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.HistoryCodec;
 import clickledger.core.clicks.verdicts.Moment;
@@ -10,7 +11,6 @@ import clickledger.core.clicks.verdicts.ToldVerdict;
 import clickledger.core.clicks.verdicts.VerdictHistory;
 import clickledger.core.clicks.verdicts.VerdictKey;
 import clickledger.core.clicks.verdicts.VerdictKey.State;
-import clickledger.core.io.ByteReader;
 import clickledger.core.model.ItemStatus;
 import java.util.ArrayList;
 import java.util.List;

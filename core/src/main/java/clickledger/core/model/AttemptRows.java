@@ -2,7 +2,10 @@ package clickledger.core.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.AttemptBlock;
+import clickledger.blocks.AttemptPacker;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptRows {
     /** The source length of a row that has no source. */
-    public static final int NO_SOURCE = -1;
+    public static final int NO_SOURCE = AttemptBlock.NO_SOURCE;
 
     /** An attempt's numbers, in the order of a block's columns. */
     public enum Field {
-        ADVERTISER_ID(0),
-        AD_ID(1),
-        EVENT_TIME_MS(2),
-        COST_MICROS(3);
+        ADVERTISER_ID(AttemptBlock.ADVERTISER_ID),
+        AD_ID(AttemptBlock.AD_ID),
+        EVENT_TIME_MS(AttemptBlock.EVENT_TIME_MS),
+        COST_MICROS(AttemptBlock.COST_MICROS);
 
         final int column;
 
@@ -51,7 +54,7 @@ public final class AttemptRows {
 
     public static byte[] pack(List<Attempt> attempts) {
         AttemptPacker packer = new AttemptPacker(attempts.size());
-        attempts.forEach(packer::add);
+        attempts.forEach(attempt -> attempt.addTo(packer));
         return packer.finish();
     }
 

@@ -2,6 +2,7 @@ package clickledger.core.model;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import clickledger.blocks.ClickIds;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 

@@ -1,6 +1,8 @@
 package clickledger.core.model;
 
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.AttemptPacker;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ClickIds;
 
 /**
  * Reads attempts in their form up to format version 2. A row is the {@link ClickIds packed id}; then advertiser, ad,

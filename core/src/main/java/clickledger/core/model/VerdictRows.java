@@ -3,8 +3,8 @@ package clickledger.core.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package clickledger.core.replica;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -3,12 +3,12 @@ package clickledger.core.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Links;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
 import clickledger.core.migration.Migration;

@@ -2,7 +2,7 @@ package clickledger.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

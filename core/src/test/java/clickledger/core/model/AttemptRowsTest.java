@@ -3,7 +3,9 @@ package clickledger.core.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.AttemptPacker;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -85,7 +87,7 @@ class AttemptRowsTest {
             ByteWriter joined = new ByteWriter(0);
             for (int batches = random.nextInt(1, 5); batches > 0; batches--) {
                 List<Attempt> batch = batchOfOneShape(random);
-                batch.forEach(packer::add);
+                batch.forEach(attempt -> attempt.addTo(packer));
                 byte[] packed = packer.finish();
                 assertThat(packed).as("seed %d", seed).isEqualTo(AttemptRows.pack(batch));
                 joined.write(packed, 0, packed.length);

@@ -1,7 +1,7 @@
 package clickledger.server.billing;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.io.Cursors;
 import clickledger.core.migration.Migration;
 import clickledger.core.model.ByShard;

@@ -1,11 +1,11 @@
 package clickledger.server.explain;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.tokens.Role;

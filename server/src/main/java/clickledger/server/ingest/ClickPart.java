@@ -3,11 +3,11 @@ package clickledger.server.ingest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import clickledger.blocks.AttemptPacker;
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Refusal;

@@ -1,9 +1,9 @@
 package clickledger.server.ingest;
 
+import clickledger.blocks.AttemptPacker;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.AttemptPacker;
-import clickledger.core.model.ClickIds;
 import java.util.Arrays;
 
 /** One request's sound clicks, by their positions in it, from when they are read until each shard's part is packed into a message. */

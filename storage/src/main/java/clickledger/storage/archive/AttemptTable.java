@@ -1,9 +1,9 @@
 package clickledger.storage.archive;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.AttemptRows.Field;

@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.clicks.archive.RowsDigest;
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.Digests;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ final class DataPage {
 
     /** A chunk's dictionary. */
     sealed interface Entries permits Dictionary, NumberDictionary {
-        /** A number itself, or a text's {@link RowsDigest#code}. */
+        /** A number itself, or a text's {@link Digests#code}. */
         long code(long entry);
     }
 
@@ -88,7 +88,7 @@ final class DataPage {
         return as.of(bytes, start, (int) places[value] - start);
     }
 
-    /** Gives the values that are not null, a text as its {@link RowsDigest#code}, and tells how many they are. */
+    /** Gives the values that are not null, a text as its {@link Digests#code}, and tells how many they are. */
     int readCodes(long[] into) {
         if (dictionary != null) {
             readPlaces(into);
@@ -101,7 +101,7 @@ final class DataPage {
             readPlaces(into);
             for (int value = 0, start = textsStart; value < values; value++) {
                 int end = (int) into[value];
-                into[value] = RowsDigest.code(bytes, start, end - start);
+                into[value] = Digests.code(bytes, start, end - start);
                 start = end;
             }
         }

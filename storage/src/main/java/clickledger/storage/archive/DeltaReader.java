@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
 
 /**
  * Walks a page's DELTA_BINARY_PACKED values, and no further than it is asked to. parquet-java's reader unpacks the whole

@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 
 /**
  * Writes one column's pages as DELTA_BINARY_PACKED. Releases 0.1.0 and 0.2.0 used parquet-java's writer, which pads a

@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.clicks.archive.RowsDigest;
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.Digests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -33,7 +33,7 @@ final class Dictionary implements DataPage.Entries {
     public long code(long wanted) {
         if (codes == null) {
             codes = IntStream.range(0, size())
-                    .mapToLong(entry -> this.<Long>text(entry, RowsDigest::code))
+                    .mapToLong(entry -> this.<Long>text(entry, Digests::code))
                     .toArray();
         }
         return codes[(int) wanted];

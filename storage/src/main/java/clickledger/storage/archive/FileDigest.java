@@ -3,6 +3,7 @@ package clickledger.storage.archive;
 import static clickledger.storage.archive.ParquetLayout.GROUP_ROWS;
 import static clickledger.storage.archive.ParquetLayout.PAGE_ROWS;
 
+import clickledger.blocks.Digests;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.RowsDigest;
@@ -86,9 +87,9 @@ final class FileDigest {
                 weights[inGroup + i] = RowsDigest.weight(codes[i]);
             }
         } else if (page.hasNulls()) {
-            addAmongNulls(RowsDigest.code(column.name()), page, firstRow);
+            addAmongNulls(Digests.code(column.name()), page, firstRow);
         } else {
-            digest += weighedSum(RowsDigest.code(column.name()), codes, values, weights, inGroup);
+            digest += weighedSum(Digests.code(column.name()), codes, values, weights, inGroup);
         }
         if (column.name().equals(Column.EVENT_TIME)) {
             noteEventTimes(values);
@@ -98,7 +99,7 @@ final class FileDigest {
     private static long weighedSum(long column, long[] codes, int values, long[] weights, int firstWeight) {
         long sum = 0;
         for (int i = 0; i < values; i++) {
-            sum += RowsDigest.ofValue(column, codes[i]) * weights[firstWeight + i];
+            sum += Digests.ofValue(column, codes[i]) * weights[firstWeight + i];
         }
         return sum;
     }
@@ -106,7 +107,7 @@ final class FileDigest {
     private void addAmongNulls(long column, DataPage page, int firstRow) {
         for (int row = firstRow, value = 0; row < page.endRow(); row++) {
             if (!page.isNull(row)) {
-                digest += RowsDigest.ofValue(column, codes[value++]) * weights[row % GROUP_ROWS];
+                digest += Digests.ofValue(column, codes[value++]) * weights[row % GROUP_ROWS];
             }
         }
     }

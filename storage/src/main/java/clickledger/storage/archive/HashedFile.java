@@ -2,7 +2,7 @@ package clickledger.storage.archive;
 
 import static clickledger.storage.archive.BitPacking.PADDING_BYTES;
 
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Sha256;

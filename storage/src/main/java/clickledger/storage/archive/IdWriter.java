@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.ClickIds;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 
 /** Writes the column of click ids. UUIDs stay packed for as long as their page may become a {@link UuidPage}. */
 final class IdWriter extends TextWriter {

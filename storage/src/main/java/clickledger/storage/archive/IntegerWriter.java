@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.model.AttemptRows;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;

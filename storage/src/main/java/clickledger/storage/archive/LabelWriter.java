@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.clicks.archive.RowsDigest;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.Digests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -64,7 +64,7 @@ final class LabelWriter extends TextWriter {
     }
 
     private int entryOf(byte[] utf8, int offset, int length) {
-        long code = RowsDigest.code(utf8, offset, length);
+        long code = Digests.code(utf8, offset, length);
         for (int slot = slotOf(code); ; slot++) {
             int entry = slots[slot & (slots.length - 1)] - 1;
             if (entry < 0) {

@@ -2,8 +2,8 @@ package clickledger.storage.archive;
 
 import static clickledger.storage.archive.BitPacking.WORDS;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

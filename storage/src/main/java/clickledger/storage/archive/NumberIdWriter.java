@@ -1,6 +1,6 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.apache.parquet.format.Encoding;

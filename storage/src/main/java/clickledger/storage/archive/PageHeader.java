@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageType;
 

@@ -2,9 +2,9 @@ package clickledger.storage.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.ArchiveFile;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package clickledger.storage.archive;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.ArchiveFile;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;

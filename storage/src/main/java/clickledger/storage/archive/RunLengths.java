@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import java.util.Arrays;
 
 /** Parquet's hybrid of repeated values and bit-packed groups. Runs end where parquet-java's writer ends them. */

@@ -2,7 +2,7 @@ package clickledger.storage.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package clickledger.storage.archive;
 
-import static clickledger.core.model.ClickIds.UUID_LENGTH;
+import static clickledger.blocks.ClickIds.UUID_LENGTH;
 import static clickledger.storage.archive.BitPacking.WORDS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.IntStream;

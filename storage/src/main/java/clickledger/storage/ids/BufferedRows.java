@@ -1,12 +1,12 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ByteReader;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
-import clickledger.core.io.ByteReader;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;

@@ -1,11 +1,11 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -1,8 +1,8 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.io.DamagedFileException;
-import clickledger.core.model.ClickIds;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.List;

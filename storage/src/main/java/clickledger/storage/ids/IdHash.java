@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.model.ClickIds;
+import clickledger.blocks.ClickIds;
 
 /**
  * The keyed hash of a packed click id. Locator files store it, so it never changes. A hash is the top {@link #BITS} bits

@@ -1,10 +1,10 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.SegmentInfo;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;

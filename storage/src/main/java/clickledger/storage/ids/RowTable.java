@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.model.AttemptColumns;
-import clickledger.core.model.ClickIds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -2,9 +2,9 @@ package clickledger.storage.ids;
 
 import static java.util.Objects.requireNonNull;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.ids.SegmentInfo;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;

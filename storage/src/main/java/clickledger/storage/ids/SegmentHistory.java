@@ -2,6 +2,7 @@ package clickledger.storage.ids;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickSeeker;
 import clickledger.core.clicks.ids.ExpiredRows;
@@ -11,7 +12,6 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.ClickIds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

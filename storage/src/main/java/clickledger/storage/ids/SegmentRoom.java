@@ -1,6 +1,6 @@
 package clickledger.storage.ids;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.DecidedSegment;
 import clickledger.core.clicks.ids.FiledClick;
@@ -15,7 +16,6 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;

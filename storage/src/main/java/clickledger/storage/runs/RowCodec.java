@@ -1,7 +1,7 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.ledger.store.Row;
 
 /**

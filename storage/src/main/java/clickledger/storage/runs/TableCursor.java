@@ -1,6 +1,6 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;

@@ -1,8 +1,8 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.ClickIds;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package clickledger.storage.verdicts;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Derived;

@@ -1,10 +1,10 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.io.ByteReader;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ClickIds;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
-import clickledger.core.model.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

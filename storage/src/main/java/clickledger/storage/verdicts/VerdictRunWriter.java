@@ -1,6 +1,6 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ClickRules;

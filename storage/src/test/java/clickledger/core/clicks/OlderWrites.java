@@ -1,9 +1,9 @@
 package clickledger.core.clicks;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import clickledger.core.io.Header;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import java.util.Arrays;
 
 /** Makes the entries that older releases logged, and that a killed log may still hold. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import clickledger.blocks.Digests;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.clicks.archive.ArchivedSegment;
@@ -135,8 +136,8 @@ class ParquetArchiveTest {
         EntryDigest entry = EntryDigest.of(
                 new AttemptRows(AttemptRows.pack(rows.stream().map(Row::attempt).toList())));
         long stamps = rows.stream()
-                .mapToLong(row -> RowsDigest.ofValue(RowsDigest.code("stamp_ms"), row.stampMs())
-                        * RowsDigest.weight(row.position()))
+                .mapToLong(row ->
+                        Digests.ofValue(Digests.code("stamp_ms"), row.stampMs()) * RowsDigest.weight(row.position()))
                 .sum();
         return stamps + entry.sum() * RowsDigest.weight(rows.getFirst().position()) + 2 * entry.indexedSum();
     }

@@ -3,7 +3,7 @@ package clickledger.storage.archive;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -5,10 +5,10 @@ import static clickledger.storage.clicks.Samples.coldClicks;
 import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ByteReader;
 import clickledger.core.clicks.OlderWrites;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
-import clickledger.core.io.ByteReader;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;

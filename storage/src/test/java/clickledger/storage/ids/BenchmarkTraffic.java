@@ -1,7 +1,7 @@
 package clickledger.storage.ids;
 
+import clickledger.blocks.AttemptPacker;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -99,13 +99,14 @@ final class BenchmarkTraffic {
         };
         long ageMs = fields.nextInt(20) == 0 ? fields.nextLong(6 * 3_600_000L) : fields.nextLong(2000);
         String source = "pub-" + ((int) Math.pow(SOURCES, fields.nextDouble()) - 1);
-        packer.add(new Attempt(
-                text,
-                1 + fields.nextInt(400_000),
-                1 + fields.nextInt(3_000_000),
-                stampMs - ageMs,
-                50_000 + fields.nextInt(2_000_000),
-                source));
+        new Attempt(
+                        text,
+                        1 + fields.nextInt(400_000),
+                        1 + fields.nextInt(3_000_000),
+                        stampMs - ageMs,
+                        50_000 + fields.nextInt(2_000_000),
+                        source)
+                .addTo(packer);
     }
 
     private long stampOf(long id) {

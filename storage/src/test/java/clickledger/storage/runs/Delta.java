@@ -1,6 +1,6 @@
 package clickledger.storage.runs;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.ledger.DeltaRows;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package clickledger.storage.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;

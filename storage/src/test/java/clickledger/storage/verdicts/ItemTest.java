@@ -3,9 +3,9 @@ package clickledger.storage.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.ClickIds;
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.junit.jupiter.api.Test;
 

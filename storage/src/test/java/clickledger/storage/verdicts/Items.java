@@ -1,6 +1,6 @@
 package clickledger.storage.verdicts;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 
 final class Items {
     private Items() {}

@@ -7,12 +7,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
-import clickledger.core.model.ClickIds;
 import clickledger.core.replica.StateDigest;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;

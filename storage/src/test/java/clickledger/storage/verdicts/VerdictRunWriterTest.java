@@ -5,9 +5,9 @@ import static clickledger.storage.verdicts.VerdictRunWriter.MAX_HELD_WAITING;
 import static clickledger.storage.verdicts.VerdictRunWriter.WAITING_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.MemoryFileStore;
-import clickledger.core.model.ClickIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

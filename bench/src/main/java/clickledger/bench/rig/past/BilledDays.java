@@ -1,7 +1,7 @@
 package clickledger.bench.rig.past;
 
+import clickledger.blocks.ByteWriter;
 import clickledger.core.control.ControlReplica;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.ledger.DeliverBatches;

@@ -1,7 +1,7 @@
 package clickledger.core.clicks.archive;
 
-import static clickledger.core.clicks.archive.RowsDigest.code;
-import static clickledger.core.clicks.archive.RowsDigest.ofValue;
+import static clickledger.blocks.Digests.code;
+import static clickledger.blocks.Digests.ofValue;
 import static clickledger.core.clicks.archive.RowsDigest.weight;
 
 import clickledger.core.model.AttemptRows;

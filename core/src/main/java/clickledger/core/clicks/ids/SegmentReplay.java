@@ -1,7 +1,7 @@
 package clickledger.core.clicks.ids;
 
+import clickledger.blocks.AttemptPacker;
 import clickledger.core.model.AttemptColumns;
-import clickledger.core.model.AttemptPacker;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class SegmentReplay implements RawSegment.Visitor {
             runs.add(new Run(position, stampMs));
         }
         runEndPosition = position + 1;
-        packer.add(row.toAttempt());
+        row.toAttempt().addTo(packer);
     }
 
     @Override

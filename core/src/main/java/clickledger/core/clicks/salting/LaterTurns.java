@@ -1,6 +1,6 @@
 package clickledger.core.clicks.salting;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.ShardMap;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package clickledger.core.clicks.verdicts;
 
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.verdicts.VerdictKey.State;
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import clickledger.core.io.FormatException;
 import clickledger.core.model.ItemStatus;
 import java.nio.ByteBuffer;

@@ -3,13 +3,13 @@ package clickledger.core.clicks.verdicts;
 import static clickledger.core.clicks.verdicts.VerdictStore.NOT_WAITING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.ClickIds;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;

@@ -2,7 +2,7 @@ package clickledger.core.ledger.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.io.Sha256;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.ExportedRows;

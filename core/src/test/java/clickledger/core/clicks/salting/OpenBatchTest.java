@@ -2,7 +2,7 @@ package clickledger.core.clicks.salting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.io.ByteWriter;
+import clickledger.blocks.ByteWriter;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.BillingCalendar;

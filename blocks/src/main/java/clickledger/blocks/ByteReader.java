@@ -1,4 +1,4 @@
-package clickledger.core.io;
+package clickledger.blocks;
 
 import java.util.Arrays;
 import java.util.Objects;

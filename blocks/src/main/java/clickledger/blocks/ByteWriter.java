@@ -1,4 +1,4 @@
-package clickledger.core.io;
+package clickledger.blocks;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,17 +1,15 @@
-package clickledger.core.model;
+package clickledger.blocks;
 
-import static clickledger.core.model.AttemptBlock.COLUMNS;
-import static clickledger.core.model.AttemptBlock.SOURCE_LENGTH;
-import static clickledger.core.model.AttemptBlock.WORDS;
+import static clickledger.blocks.AttemptBlock.COLUMNS;
+import static clickledger.blocks.AttemptBlock.SOURCE_LENGTH;
+import static clickledger.blocks.AttemptBlock.WORDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.io.ByteWriter;
-import clickledger.core.model.AttemptRows.Field;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers attempts, and packs them as the blocks of columns that {@link AttemptRows} reads. It can be used again and again. */
+/** Gathers attempts, and packs them as the blocks of columns that {@link AttemptBlock} reads. It can be used again and again. */
 public final class AttemptPacker {
     /** So many bits fit in a word, wherever in a byte they start. A wider column takes whole words. */
     private static final int MAX_PACKED_WIDTH = Long.SIZE - Byte.SIZE;
@@ -38,12 +36,12 @@ public final class AttemptPacker {
         this(AttemptBlock.MAX_ROWS);
     }
 
-    AttemptPacker(int expectedRows) {
-        columns = new long[COLUMNS][Math.clamp(expectedRows, 1, AttemptBlock.MAX_ROWS)];
-        advertiserIds = columns[Field.ADVERTISER_ID.column];
-        adIds = columns[Field.AD_ID.column];
-        eventTimesMs = columns[Field.EVENT_TIME_MS.column];
-        costsMicros = columns[Field.COST_MICROS.column];
+    public AttemptPacker(int expectedRows) {
+        columns = new long[COLUMNS][Math.max(1, Math.min(expectedRows, AttemptBlock.MAX_ROWS))];
+        advertiserIds = columns[AttemptBlock.ADVERTISER_ID];
+        adIds = columns[AttemptBlock.AD_ID];
+        eventTimesMs = columns[AttemptBlock.EVENT_TIME_MS];
+        costsMicros = columns[AttemptBlock.COST_MICROS];
         sourceLengths = columns[SOURCE_LENGTH];
     }
 
@@ -51,7 +49,7 @@ public final class AttemptPacker {
      * Adds an attempt.
      *
      * @param texts holds the {@link ClickIds packed id} and the source
-     * @param sourceLength in bytes, or {@link AttemptRows#NO_SOURCE}
+     * @param sourceLength in bytes, or {@link AttemptBlock#NO_SOURCE}
      */
     public void add(
             byte[] texts,
@@ -77,25 +75,12 @@ public final class AttemptPacker {
         }
     }
 
-    public void add(Attempt attempt) {
-        if (rows > 0 && !Objects.equals(backfill, attempt.backfill())) {
+    /** The attempts that follow are rows of the backfill with this name, or of none. */
+    public void setBackfill(@Nullable String name) {
+        if (rows > 0 && !Objects.equals(backfill, name)) {
             endBlock();
         }
-        backfill = attempt.backfill();
-        byte[] id = ClickIds.pack(attempt.clickId());
-        String text = attempt.source();
-        byte[] source = text == null ? new byte[0] : text.getBytes(UTF_8);
-        byte[] texts = Arrays.copyOf(id, id.length + source.length);
-        System.arraycopy(source, 0, texts, id.length, source.length);
-        add(
-                texts,
-                0,
-                attempt.advertiserId(),
-                attempt.adId(),
-                attempt.eventTimeMs(),
-                attempt.costMicros(),
-                id.length,
-                text == null ? AttemptRows.NO_SOURCE : source.length);
+        backfill = name;
     }
 
     /** Gives the attempts since the last call. */
@@ -208,7 +193,7 @@ public final class AttemptPacker {
         int common = sources.size() - Long.BYTES;
         for (int row = 0, at = 0; row < rows; row++) {
             int length = (int) lengths[row] - 1;
-            if (length != AttemptRows.NO_SOURCE) {
+            if (length != AttemptBlock.NO_SOURCE) {
                 common = Math.min(common, length);
                 differences |= first ^ (long) WORDS.get(texts, at);
                 if (common > Long.BYTES && differences == 0) {
@@ -229,7 +214,7 @@ public final class AttemptPacker {
         byte[] into = blocks.array();
         for (int row = 0, at = prefixLength; row < rows; row++) {
             int length = (int) lengths[row] - 1;
-            if (length != AttemptRows.NO_SOURCE) {
+            if (length != AttemptBlock.NO_SOURCE) {
                 end = AttemptBlock.copy(texts, at, length - prefixLength, into, end);
                 at += length;
             }

@@ -1,7 +1,5 @@
-package clickledger.core.model;
+package clickledger.blocks;
 
-import clickledger.core.io.ByteReader;
-import clickledger.core.io.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  * Reads one block of up to {@value #MAX_ROWS} attempts where it lies. {@link AttemptPacker} writes it, and
  * docs/internals/click-shard.md has the layout. Numbers cost the same in any order; texts are cheapest in the order of their rows.
  */
-final class AttemptBlock {
-    static final int MAX_ROWS = 256;
+public final class AttemptBlock {
+    public static final int MAX_ROWS = 256;
 
-    /** The columns of numbers: those of {@link AttemptRows.Field}, and then this one, a source's length plus one or 0 for none. */
+    /** The source length of a row that has no source. */
+    public static final int NO_SOURCE = -1;
+
+    // The columns of numbers.
+    public static final int ADVERTISER_ID = 0;
+    public static final int AD_ID = 1;
+    public static final int EVENT_TIME_MS = 2;
+    public static final int COST_MICROS = 3;
+
+    /** A source's length plus one, or 0 for none. */
     static final int SOURCE_LENGTH = 4;
 
     static final int COLUMNS = 5;
@@ -48,12 +55,12 @@ final class AttemptBlock {
     private int suffixAt;
 
     /** It has no rows until it is opened, and ends at {@code offset}. */
-    AttemptBlock(byte[] bytes, int offset) {
+    public AttemptBlock(byte[] bytes, int offset) {
         this.bytes = bytes;
         end = offset;
     }
 
-    void open(int offset) {
+    public void open(int offset) {
         ByteReader header = new ByteReader(bytes, offset, bytes.length);
         start = offset;
         rows = header.readByte() + 1;
@@ -84,8 +91,7 @@ final class AttemptBlock {
         return new String(bytes, header.position() - length, length, StandardCharsets.UTF_8);
     }
 
-    @Nullable
-    String backfill() {
+    public @Nullable String backfill() {
         return backfill;
     }
 
@@ -98,25 +104,25 @@ final class AttemptBlock {
         return Math.max(idBytes, Long.BYTES);
     }
 
-    int start() {
+    public int start() {
         return start;
     }
 
-    int end() {
+    public int end() {
         return end;
     }
 
-    int rows() {
+    public int rows() {
         return rows;
     }
 
-    long value(int column, int row) {
+    public long value(int column, int row) {
         int bit = row * widths[column];
         long word = (long) WORDS.get(bytes, columnStarts[column] + (bit >>> 3));
         return bases[column] + (word >>> (bit & 7) & maskOf(column));
     }
 
-    void readValues(int column, int firstRow, int count, long[] into, int at) {
+    public void readValues(int column, int firstRow, int count, long[] into, int at) {
         byte[] from = bytes;
         int width = widths[column];
         int columnStart = columnStarts[column];
@@ -127,7 +133,7 @@ final class AttemptBlock {
         }
     }
 
-    int idStart(int row) {
+    public int idStart(int row) {
         if (idLength != VARIED) {
             return idsStart + row * idLength;
         }
@@ -141,7 +147,7 @@ final class AttemptBlock {
         return idAt;
     }
 
-    void readIdStarts(int firstRow, int count, int[] into, int at) {
+    public void readIdStarts(int firstRow, int count, int[] into, int at) {
         int next = idStart(firstRow);
         int length = idLength;
         for (int i = at; i < at + count; i++) {
@@ -154,7 +160,7 @@ final class AttemptBlock {
         return (int) value(SOURCE_LENGTH, row) - 1;
     }
 
-    void readSources(int firstRow, int count, ByteWriter texts, int[] lengths) {
+    public void readSources(int firstRow, int count, ByteWriter texts, int[] lengths) {
         if (firstRow < suffixRow) {
             suffixRow = 0;
             suffixAt = prefixStart + prefixLength;
@@ -171,7 +177,7 @@ final class AttemptBlock {
         byte[] into = texts.array();
         int from = suffixAt;
         for (int i = 0; i < count; i++) {
-            if (lengths[i] != AttemptRows.NO_SOURCE) {
+            if (lengths[i] != NO_SOURCE) {
                 to = copy(
                         bytes, from, lengths[i] - prefixLength, into, copy(bytes, prefixStart, prefixLength, into, to));
                 from += lengths[i] - prefixLength;
@@ -192,12 +198,12 @@ final class AttemptBlock {
         return at + length;
     }
 
-    /** See {@link AttemptRows#plainBytes}. */
-    int plainBytes() {
+    /** At least what the rows take with their numbers as variable-length integers, and usually little more. */
+    public int plainBytes() {
         int rowBytes = prefixLength;
         for (int column = 0; column < COLUMNS; column++) {
             long most = bases[column] < 0 ? -1 : (bases[column] + maskOf(column)) | maskOf(column);
-            rowBytes += Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(most | 1), 7);
+            rowBytes += (Long.SIZE - Long.numberOfLeadingZeros(most | 1) + 6) / 7;
         }
         return rows * rowBytes + end - prefixStart - prefixLength;
     }

@@ -1,8 +1,7 @@
-package clickledger.core.model;
+package clickledger.blocks;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import clickledger.core.io.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -1,4 +1,4 @@
-package clickledger.core.io;
+package clickledger.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
