@@ -105,9 +105,9 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         if (existing.given()) {
             if (fault.isGiven() || dayEnd.after != null || cores != null || tls || !creation.settings.isEmpty()) {
                 throw new IllegalArgumentException(
-                        "--fault, --round-trip, --seal-after, --cores, --tls and --set need a cluster that bench starts itself");
+                        "--fault, --zones, --round-trip, --seal-after, --cores, --tls and --set need a cluster that bench starts itself");
             }
-            measure(existing, Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
+            measure(existing, List.of(), Servers.of(pids, dataDirs), () -> CompletableFuture.completedFuture(null));
             return 0;
         }
         load.validate(manualClock() != null);
@@ -123,18 +123,19 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
             compareAges();
             return 0;
         }
-        int nodes = Objects.requireNonNullElse(nodeCount, 3);
-        if (dayEnd.after != null && manualClock() != null) {
-            throw new IllegalArgumentException("--seal-after needs the real clock");
+        List<String> zones = fault.network.zoneNames();
+        int nodes = Objects.requireNonNullElse(nodeCount, zones.isEmpty() ? 3 : zones.size());
+        if ((dayEnd.after != null || !zones.isEmpty()) && manualClock() != null) {
+            throw new IllegalArgumentException("--seal-after and --zones need the real clock");
         }
         fault.validate(nodes, scratchOptions.keep);
         dayEnd.arrange(creation.settings);
-        LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls);
+        LocalCluster.Shape shape = new LocalCluster.Shape(nodes, manualClock(), creation.settings, tls, zones);
         try (ScratchCluster scratch = new ScratchCluster(scratchOptions, shape, launch())) {
             if (divideCores) {
                 scratch.divide(Objects.requireNonNull(cores));
             }
-            fault.prepare(scratch);
+            fault.network.prepare(scratch);
             LocalCluster cluster = scratch.start();
             output.progress("started %d nodes in %s", nodes, cluster.directory());
             if (scratchOptions.keep) {
@@ -144,6 +145,7 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
             CompletableFuture<?> sealed = dayEnd.watch(ClusterOptions.of(cluster.directory()), output);
             measure(
                     ClusterOptions.of(cluster.directory()),
+                    fault.network.places(cluster),
                     Servers.of(cluster),
                     () -> fault.schedule(scratch, cluster, output));
             sealed.join();
@@ -160,7 +162,7 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
                 || scratchOptions.keep
                 || creation.manualClock != null) {
             throw new IllegalArgumentException(
-                    "aged takes no --fault, --round-trip, --seal-after, --tls, --divide-cores, --keep or --manual-clock");
+                    "aged takes no --fault, --zones, --round-trip, --seal-after, --tls, --divide-cores, --keep or --manual-clock");
         }
         if (days < 1) {
             throw new IllegalArgumentException("--days must be at least 1");
@@ -192,7 +194,11 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         return implied ? Instant.now().truncatedTo(ChronoUnit.DAYS) : creation.manualClock;
     }
 
-    private void measure(ClusterOptions address, Servers servers, Supplier<CompletableFuture<@Nullable Double>> faults)
+    private void measure(
+            ClusterOptions address,
+            List<Network.Place> places,
+            Servers servers,
+            Supplier<CompletableFuture<@Nullable Double>> faults)
             throws IOException {
         if (generatorCores != null) {
             Processes.pinThisProcess(generatorCores);
@@ -212,7 +218,7 @@ public final class BenchCommand implements Main.Subcommand, Callable<Integer> {
         LoadReport report;
         try (ClickLedgerClient client =
                 load.scenario == Scenario.VIRAL_AD ? address.client().open() : null) {
-            report = load.run(address, client == null ? watch : shards.before(watch, client));
+            report = load.run(address, places, client == null ? watch : shards.before(watch, client));
         }
         BenchWatch.Usage usage = watch.usage();
         Long offered = report.manualClock() ? null : Math.round(load.peak());

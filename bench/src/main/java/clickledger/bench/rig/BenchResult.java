@@ -44,7 +44,30 @@ record BenchResult(
         @Nullable Double sealSeconds,
         @Nullable Double sealCpuUsPerAttempt,
         @Nullable Double recoverySeconds,
-        boolean stoppedForDisk) {
+        boolean stoppedForDisk,
+        List<Zone> zones) {
+
+    /** What the senders and readers of one zone saw. */
+    record Zone(
+            String name,
+            @Nullable Double p50Ms,
+            @Nullable Double p99Ms,
+            long longestGapMs,
+            @Nullable Double freshnessP99Ms,
+            @Nullable Double readP50Ms,
+            @Nullable Double readP99Ms) {
+        static Zone of(LoadReport.Zone zone) {
+            List<PhaseReport> phases = measured(zone.phases());
+            return new Zone(
+                    zone.name(),
+                    worst(phases, PhaseReport::confirmation, Percentiles::p50Ms),
+                    worst(phases, PhaseReport::confirmation, Percentiles::p99Ms),
+                    worstGapMs(phases),
+                    worst(phases, PhaseReport::freshness, Percentiles::p99Ms),
+                    worst(phases, PhaseReport::reads, Percentiles::p50Ms),
+                    worst(phases, PhaseReport::reads, Percentiles::p99Ms));
+        }
+    }
 
     private static final double MAX_BACKLOG_SHARE = 0.01;
     private static final double MAX_FRESHNESS_MS = 15_000;
@@ -57,9 +80,7 @@ record BenchResult(
             BenchWatch.Usage usage,
             long diskBytes,
             @Nullable Double recoverySeconds) {
-        List<PhaseReport> phases = report.phases().stream()
-                .filter(phase -> !phase.phase().equals(Scenario.WARM_UP))
-                .toList();
+        List<PhaseReport> phases = measured(report.phases());
         CheckReport check = report.check();
         Double p99Ms = worst(phases, PhaseReport::confirmation, Percentiles::p99Ms);
         Double freshnessMs = worst(phases, PhaseReport::freshness, Percentiles::p99Ms);
@@ -91,10 +112,7 @@ record BenchResult(
                         phases.stream().mapToLong(PhaseReport::refusedAttempts).sum() / usage.seconds()),
                 worst(phases, PhaseReport::takenTries, Percentiles::p99Ms),
                 worst(phases, PhaseReport::refusedTries, Percentiles::p99Ms),
-                Math.round(phases.stream()
-                        .mapToDouble(PhaseReport::longestGapMs)
-                        .max()
-                        .orElse(0)),
+                worstGapMs(phases),
                 freshnessMs,
                 worst(phases, PhaseReport::reads, Percentiles::p99Ms),
                 report.clicks(),
@@ -103,7 +121,19 @@ record BenchResult(
                 report.sealSeconds() == null ? null : rounded(report.sealSeconds()),
                 usage.sealCpuNs() == 0 ? null : rounded(usage.sealCpuNs() / 1e3 / usage.confirmed()),
                 recoverySeconds == null ? null : rounded(recoverySeconds),
-                usage.stoppedForDisk());
+                usage.stoppedForDisk(),
+                report.zones().stream().map(Zone::of).toList());
+    }
+
+    private static List<PhaseReport> measured(List<PhaseReport> phases) {
+        return phases.stream()
+                .filter(phase -> !phase.phase().equals(Scenario.WARM_UP))
+                .toList();
+    }
+
+    private static long worstGapMs(List<PhaseReport> phases) {
+        return Math.round(
+                phases.stream().mapToDouble(PhaseReport::longestGapMs).max().orElse(0));
     }
 
     private static @Nullable Double worst(

@@ -3,6 +3,7 @@ package clickledger.bench.rig;
 import clickledger.bench.run.LoadPlan;
 import clickledger.bench.run.LoadReport;
 import clickledger.bench.run.LoadRun;
+import clickledger.bench.run.Origin;
 import clickledger.bench.run.Progress;
 import clickledger.bench.run.Target;
 import clickledger.bench.traffic.Mix;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -196,6 +198,14 @@ final class LoadOptions {
     }
 
     LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+        return run(cluster, List.of(), listener);
+    }
+
+    /** Each of the places sends a share of the traffic. Without any, all comes from here. */
+    LoadReport run(ClusterOptions cluster, List<Network.Place> places, Progress.Listener listener) throws IOException {
+        if (clicksOnly && !places.isEmpty()) {
+            throw new IllegalArgumentException("--clicks-only takes no --zones");
+        }
         if (scenario == Scenario.AGED) {
             throw new IllegalArgumentException(
                     "the scenario " + scenario + " needs the clusters that bench makes itself");
@@ -206,25 +216,62 @@ final class LoadOptions {
                 throw new IllegalArgumentException("--clicks-only knows no shards");
             });
             try (ClickLedgerClient writer = writer(cluster, false).open()) {
-                return new LoadRun(writer, plan, listener).sendOnly();
+                return new LoadRun(List.of(new Origin(writer, writer)), plan, listener).sendOnly();
             }
         }
-        try (ClickLedgerClient reader = reader(cluster)) {
+        try (ClickLedgerClient reader = reader(cluster).open()) {
             Target target = new Target(reader);
             LoadPlan plan = plan(target.manualClock(), target::clickShards);
+            if (!places.isEmpty()) {
+                return runFrom(places, cluster, target, plan, listener);
+            }
             try (ClickLedgerClient writer =
                     writer(cluster, target.manualClock()).open()) {
-                return new LoadRun(writer, plan, listener).against(target);
+                return new LoadRun(List.of(new Origin(writer, reader)), plan, listener).against(target);
+            }
+        }
+    }
+
+    private LoadReport runFrom(
+            List<Network.Place> places,
+            ClusterOptions cluster,
+            Target target,
+            LoadPlan plan,
+            Progress.Listener listener)
+            throws IOException {
+        List<Origin> origins = new ArrayList<>();
+        try {
+            for (Network.Place place : places) {
+                ClusterOptions seen = routing
+                        ? cluster
+                        : ClusterOptions.of(cluster.directory().orElseThrow(), place.urls());
+                ClientOptions writer = writer(seen, false);
+                ClientOptions reader = reader(seen);
+                // A client's threads are where the thread that opened it is.
+                origins.add(CompletableFuture.supplyAsync(
+                                () -> {
+                                    place.enter().run();
+                                    return new Origin(place.zone(), place.enter(), writer.open(), reader.open());
+                                },
+                                task -> Thread.ofPlatform().start(task))
+                        .join());
+            }
+            return new LoadRun(origins, plan, listener).against(target);
+        } finally {
+            for (Origin origin : origins) {
+                origin.writer().close();
+                origin.reader().close();
             }
         }
     }
 
     /** As on the real clock, against a cluster whose manual clock stands still. */
     LoadReport runInRealTime(ClusterOptions cluster, Progress.Listener listener) throws IOException {
-        try (ClickLedgerClient reader = reader(cluster);
+        try (ClickLedgerClient reader = reader(cluster).open();
                 ClickLedgerClient writer = writer(cluster, false).open()) {
             Target target = new Target(reader);
-            return new LoadRun(writer, plan(false, target::clickShards), listener).inRealTime(target);
+            return new LoadRun(List.of(new Origin(writer, reader)), plan(false, target::clickShards), listener)
+                    .inRealTime(target);
         }
     }
 
@@ -268,11 +315,8 @@ final class LoadOptions {
         return requestSize != null ? requestSize : routing ? ClientOptions.DEFAULT_BATCH_ITEMS : PLAIN_REQUEST_SIZE;
     }
 
-    private ClickLedgerClient reader(ClusterOptions cluster) throws IOException {
-        return cluster.client()
-                .routing(routing)
-                .connections(0, READ_CONNECTIONS)
-                .open();
+    private ClientOptions reader(ClusterOptions cluster) throws IOException {
+        return cluster.client().routing(routing).connections(0, READ_CONNECTIONS);
     }
 
     private ClientOptions writer(ClusterOptions cluster, boolean manualClock) throws IOException {

@@ -17,12 +17,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -85,13 +85,11 @@ final class NodeFault {
             description = "How long it stays away; with roll, the pause between nodes (20s).")
     Duration length = Duration.ofSeconds(20);
 
-    @Option(
-            names = "--round-trip",
-            paramLabel = "MS",
-            description = "Between any two nodes, and to the generator (none). Run it under unshare -rn.")
-    int roundTripMs;
+    @Option(names = "--fault-early", description = "Begin 5 s before the warm-up ends, to measure only what follows.")
+    boolean early;
 
-    private @Nullable PacketRelay relay;
+    @Mixin
+    Network network = new Network();
 
     void validate(int nodes, boolean keepsCluster) {
         if (kind != null && kind != Kind.ROLL && nodeIds.stream().anyMatch(id -> id < 1 || id > nodes)) {
@@ -100,47 +98,33 @@ final class NodeFault {
         if (kind != null && kind.slows() && keepsCluster) {
             throw new IllegalArgumentException("--fault " + kind + " never ends, so it takes no --keep");
         }
-        if (roundTripMs < 0 || (roundTripMs > 0 && keepsCluster)) {
-            throw new IllegalArgumentException("--round-trip can't be negative, and takes no --keep");
-        }
-        if (needsRelay()) {
-            PacketRelay.requireUnusedNamespace();
-        }
+        network.plan(nodes, kind == Kind.DELAY || kind == Kind.LOSS ? nodeIds : List.of(), keepsCluster);
     }
 
     boolean isGiven() {
-        return kind != null || roundTripMs != 0;
-    }
-
-    /** Before the nodes start. */
-    void prepare(ScratchCluster scratch) throws IOException {
-        if (needsRelay()) {
-            List<LocalNode> relayed = scratch.cluster().nodes().stream()
-                    .filter(node -> roundTripMs > 0 || nodeIds.contains(node.id()))
-                    .toList();
-            relay = new PacketRelay(relayed, Duration.ofMillis(roundTripMs));
-            for (LocalNode node : relayed) {
-                scratch.launchUnder(node.id(), relay.entrance(node.id()));
-            }
-        }
+        return kind != null || network.isGiven();
     }
 
     /** Whether it is time to call {@link #schedule}. */
     boolean isDue(Progress progress, Duration warmUp) {
         return !progress.phase().equals(Scenario.WARM_UP)
-                || (kind != null
-                        && kind.slows()
+                || (beginsEarly()
                         && progress.offsetMs() >= warmUp.minus(TIME_TO_AVOID).toMillis());
     }
 
     /** Gives the seconds until the nodes were ready after their return, or were avoided. Null if neither happened. */
     CompletableFuture<@Nullable Double> schedule(ScratchCluster scratch, LocalCluster cluster, Output output) {
+        return network.scheduleFaults(delay(), length, output)
+                .thenCombine(failNodes(scratch, cluster, output), (_, seconds) -> seconds);
+    }
+
+    private CompletableFuture<@Nullable Double> failNodes(ScratchCluster scratch, LocalCluster cluster, Output output) {
         Kind chosen = kind;
         if (chosen == null) {
             return CompletableFuture.completedFuture(null);
         }
         if (chosen == Kind.ROLL) {
-            return CompletableFuture.supplyAsync(() -> roll(scratch, cluster, output), after(at));
+            return CompletableFuture.supplyAsync(() -> roll(scratch, cluster, output), after(delay()));
         }
         List<LocalNode> nodes = nodeIds.stream().distinct().map(cluster::node).toList();
         CompletableFuture<?> struck = Futures.each(
@@ -151,7 +135,7 @@ final class NodeFault {
                             fail(chosen, node);
                             return node;
                         },
-                        after(chosen.slows() ? Duration.ZERO : at)));
+                        after(delay())));
         if (chosen.slows()) {
             return struck.thenApplyAsync(_ -> secondsUntilAvoided(cluster, output), after(Duration.ZERO));
         }
@@ -176,8 +160,12 @@ final class NodeFault {
         return who + (kind == Kind.ROLL ? " had caught up " : " was ready ") + time + " after its return";
     }
 
-    private boolean needsRelay() {
-        return kind == Kind.DELAY || kind == Kind.LOSS || roundTripMs > 0;
+    private boolean beginsEarly() {
+        return early || (kind != null && kind.slows());
+    }
+
+    private Duration delay() {
+        return beginsEarly() ? Duration.ZERO : at;
     }
 
     private @Nullable Double secondsUntilAvoided(LocalCluster cluster, Output output) {
@@ -245,8 +233,9 @@ final class NodeFault {
             case ROLL -> node.stop();
             case PAUSE -> Processes.signal(node.process().orElseThrow(), "STOP");
             case KILL -> node.kill();
-            case DELAY -> Objects.requireNonNull(relay).impair(node.id(), Duration.ofMillis(50), 0);
-            case LOSS -> Objects.requireNonNull(relay).impair(node.id(), Duration.ZERO, 0.02);
+            case DELAY ->
+                network.impair(node.id(), new LinkQuality(Duration.ofMillis(50).toNanos(), 0, 0));
+            case LOSS -> network.impair(node.id(), LinkQuality.losing(0.02));
             case SLOW_DISK -> Handicaps.delayEachSyncBy50Ms(node.process().orElseThrow());
             case STOP_AND_GO -> Handicaps.stopFor200MsInEvery300(node.process().orElseThrow());
             case STARVE -> Handicaps.starve(node.process().orElseThrow());

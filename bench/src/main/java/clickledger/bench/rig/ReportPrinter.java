@@ -8,6 +8,7 @@ import clickledger.bench.run.PhaseReport;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A run's report as text. */
@@ -18,9 +19,8 @@ record ReportPrinter(Output output) {
         output.line(
                 "confirmed      %,d attempts (%,d answered duplicate) and %,d verdicts",
                 confirmed.attempts(), confirmed.duplicates(), confirmed.verdicts());
-        report.phases().stream()
-                .filter(phase -> !phase.phase().equals(Scenario.WARM_UP))
-                .forEach(this::print);
+        print(report.phases(), "");
+        report.zones().forEach(zone -> print(zone.phases(), " in zone " + zone.name()));
         output.line("");
         if (report.sealSeconds() != null) {
             output.line("sealed         %.1f s after the cut", report.sealSeconds());
@@ -28,8 +28,12 @@ record ReportPrinter(Output output) {
         printCheck(report.check());
     }
 
-    private void print(PhaseReport phase) {
-        output.line("%n%s, %.1f s", phase.phase(), phase.seconds());
+    private void print(List<PhaseReport> phases, String where) {
+        phases.stream().filter(phase -> !phase.phase().equals(Scenario.WARM_UP)).forEach(phase -> print(phase, where));
+    }
+
+    private void print(PhaseReport phase, String where) {
+        output.line("%n%s%s, %.1f s", phase.phase(), where, phase.seconds());
         output.line(
                 "  rate         %,.0f attempts/s; %,d unconfirmed at the end; %,d requests resent; longest gap %,.0f ms",
                 phase.confirmedPerSecond(), phase.backlog(), phase.resentRequests(), phase.longestGapMs());

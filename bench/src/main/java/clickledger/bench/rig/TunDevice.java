@@ -13,9 +13,9 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
-/** A network device of Linux whose packets this process carries. It lasts as long as the process. One thread may read, and one write. */
+/** A network device of Linux whose packets this process carries. It lasts as long as the process. One thread may read it. */
 final class TunDevice {
-    private static final int O_RDWR = 2;
+    private static final String PATH = "/dev/net/tun";
     private static final long TUNSETIFF = 0x400454ca;
     private static final short IFF_TUN_NO_PI = 0x1001;
     private static final int IFREQ_BYTES = 40;
@@ -23,10 +23,9 @@ final class TunDevice {
     private static final int MAX_PACKET_BYTES = 2048;
 
     private static final FunctionDescriptor TRANSFER = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
-    private static final MethodHandle READ = function("read", TRANSFER);
-    private static final MethodHandle WRITE = function("write", TRANSFER);
-    private static final MethodHandle OPEN = function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    private static final MethodHandle IOCTL = function(
+    private static final MethodHandle READ = Libc.function("read", TRANSFER);
+    private static final MethodHandle WRITE = Libc.function("write", TRANSFER);
+    private static final MethodHandle IOCTL = Libc.function(
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
     private final Arena arena = Arena.ofAuto();
@@ -34,46 +33,23 @@ final class TunDevice {
     private final MemorySegment out = arena.allocate(MAX_PACKET_BYTES);
     private final int descriptor;
 
-    private interface Call {
-        long make() throws Throwable;
-    }
-
     TunDevice(String name) throws IOException {
-        int opened = (int) checked("open", () -> (int) OPEN.invokeExact(arena.allocateFrom("/dev/net/tun"), O_RDWR));
+        int opened = Libc.open(PATH, Libc.O_RDWR);
         MemorySegment request = arena.allocate(IFREQ_BYTES, Long.BYTES);
         request.setString(0, name);
         request.set(JAVA_SHORT, IFREQ_FLAGS_OFFSET, IFF_TUN_NO_PI);
-        checked("make a device with", () -> (int) IOCTL.invokeExact(opened, TUNSETIFF, request));
+        Libc.checked("make a device with " + PATH, () -> (int) IOCTL.invokeExact(opened, TUNSETIFF, request));
         descriptor = opened;
     }
 
     /** Waits for the next packet that the kernel sends through it. */
     byte[] read() throws IOException {
-        long bytes = checked("read", () -> (long) READ.invokeExact(descriptor, in, in.byteSize()));
+        long bytes = Libc.checked("read " + PATH, () -> (long) READ.invokeExact(descriptor, in, in.byteSize()));
         return in.asSlice(0, bytes).toArray(JAVA_BYTE);
     }
 
     synchronized void write(byte[] packet) throws IOException {
         out.copyFrom(MemorySegment.ofArray(packet));
-        checked("write", () -> (long) WRITE.invokeExact(descriptor, out, (long) packet.length));
-    }
-
-    private static long checked(String verb, Call call) throws IOException {
-        long result;
-        try {
-            result = call.make();
-        } catch (Throwable failure) {
-            throw new IOException(failure);
-        }
-        if (result < 0) {
-            throw new IOException("cannot " + verb + " /dev/net/tun");
-        }
-        return result;
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle function(String name, FunctionDescriptor shape, Linker.Option... options) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), shape, options);
+        Libc.checked("write " + PATH, () -> (long) WRITE.invokeExact(descriptor, out, (long) packet.length));
     }
 }

@@ -22,6 +22,13 @@ final class Crew {
                 .start(work));
     }
 
+    void start(String name, Origin origin, Runnable work) {
+        start(name + origin.zone(), () -> {
+            origin.enter().run();
+            work.run();
+        });
+    }
+
     void join() {
         try {
             for (Thread thread : threads) {

@@ -2,7 +2,6 @@ package clickledger.bench.run;
 
 import clickledger.bench.traffic.Stretch;
 import clickledger.bench.traffic.Traffic;
-import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Callbacks;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -15,14 +14,14 @@ final class Dashboards {
     private static final long DAY_MS = 24 * HOUR_MS;
     private static final int MAX_UNANSWERED = 10_000;
 
-    private final ClickLedgerClient client;
+    private final Origin origin;
     private final Traffic traffic;
     private final Meter meter;
     private final LongSupplier offsetMs;
     private final Semaphore unanswered = new Semaphore(MAX_UNANSWERED);
 
-    Dashboards(ClickLedgerClient client, Traffic traffic, Meter meter, LongSupplier offsetMs) {
-        this.client = client;
+    Dashboards(Origin origin, Traffic traffic, Meter meter, LongSupplier offsetMs) {
+        this.origin = origin;
         this.traffic = traffic;
         this.meter = meter;
         this.offsetMs = offsetMs;
@@ -36,11 +35,13 @@ final class Dashboards {
             Stretch stretch = traffic.schedule().stretchAt(nowOffsetMs);
             unanswered.acquireUninterruptibly();
             Callbacks.whenDone(
-                    client.getAsync(path(number, stretch, traffic.startMs() + nowOffsetMs)), (_, failure) -> {
+                    origin.reader().getAsync(path(number, stretch, traffic.startMs() + nowOffsetMs)), (_, failure) -> {
                         if (failure == null) {
-                            meter.time(stretch.phase(), Meter.Timing.READ, System.nanoTime() - dueNs);
+                            meter.at(
+                                    origin,
+                                    into -> into.time(stretch.phase(), Meter.Timing.READ, System.nanoTime() - dueNs));
                         } else {
-                            meter.readFailed(stretch.phase());
+                            meter.at(origin, into -> into.readFailed(stretch.phase()));
                         }
                         unanswered.release();
                     });

@@ -28,6 +28,7 @@ final class Freshness {
     private static final long MINUTE_MS = 60_000;
 
     private final Target target;
+    private final Origin origin;
     private final Traffic traffic;
     private final Meter meter;
     private final LongSupplier offsetMs;
@@ -38,12 +39,14 @@ final class Freshness {
 
     Freshness(
             Target target,
+            Origin origin,
             Traffic traffic,
             Meter meter,
             LoadSender sender,
             LongSupplier offsetMs,
             BooleanSupplier sending) {
         this.target = target;
+        this.origin = origin;
         this.traffic = traffic;
         this.meter = meter;
         this.sender = sender;
@@ -55,9 +58,9 @@ final class Freshness {
         for (int i = 0; i < ADVERTISERS; i++) {
             long advertiserId = traffic.advertiserId(FIRST_ADVERTISER + i);
             long firstNs = startNs + POLL_NS * POLLS_PER_PROBE * i / ADVERTISERS;
-            crew.start("freshness-" + i, () -> probe(advertiserId, firstNs));
+            crew.start("freshness-" + i, origin, () -> probe(advertiserId, firstNs));
         }
-        crew.start("watermark", () -> watchWatermark(startNs));
+        crew.start("watermark", origin, () -> watchWatermark(startNs));
     }
 
     private void probe(long advertiserId, long firstNs) {
@@ -67,7 +70,8 @@ final class Freshness {
             Pace.sleepUntil(dueNs);
             while (!unseen.isEmpty() && isShownOrGivenUp(unseen.element())) {
                 Probe seen = unseen.remove();
-                meter.time(seen.phase, Meter.Timing.FRESHNESS, System.nanoTime() - seen.sentNs);
+                meter.at(
+                        origin, into -> into.time(seen.phase, Meter.Timing.FRESHNESS, System.nanoTime() - seen.sentNs));
             }
             if (poll % POLLS_PER_PROBE == 0 && sending.getAsBoolean()) {
                 unseen.add(send(advertiserId));
@@ -88,7 +92,7 @@ final class Freshness {
                 stretch.phase(),
                 System.nanoTime(),
                 "/v1/advertisers/" + advertiserId + "/ads/" + adId + "/counts?" + range);
-        sender.sendProbe(new Click(id, advertiserId, adId, eventTime, 0, "freshness probe"));
+        sender.sendProbe(origin, new Click(id, advertiserId, adId, eventTime, 0, "freshness probe"));
         return probe;
     }
 
@@ -116,7 +120,7 @@ final class Freshness {
         Pace.sleepUntil(startNs);
         while (sending.getAsBoolean()) {
             String phase = traffic.schedule().stretchAt(offsetMs.getAsLong()).phase();
-            target.watermarkLagMs().ifPresent(lagMs -> meter.watermarkLag(phase, lagMs));
+            target.watermarkLagMs().ifPresent(lagMs -> meter.at(origin, into -> into.watermarkLag(phase, lagMs)));
             Pace.sleepUntil(System.nanoTime() + 2 * POLL_NS);
         }
     }

@@ -19,8 +19,12 @@ public record LoadReport(
         long clicks,
         Confirmed confirmed,
         List<PhaseReport> phases,
+        List<Zone> zones,
         @Nullable Double sealSeconds,
         @Nullable CheckReport check) {
+
+    /** What the senders and readers of one zone saw. */
+    public record Zone(String name, List<PhaseReport> phases) {}
 
     /** What this process had confirmed. Duplicates are among the attempts. */
     public record Confirmed(long attempts, long duplicates, long verdicts) {}

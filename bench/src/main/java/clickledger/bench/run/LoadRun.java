@@ -7,7 +7,6 @@ import clickledger.bench.traffic.ManualSteps;
 import clickledger.bench.traffic.Sent;
 import clickledger.bench.traffic.Slices;
 import clickledger.bench.traffic.Traffic;
-import clickledger.client.ClickLedgerClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,16 +24,20 @@ public final class LoadRun {
     /** How long part 0 gives the other parts to finish. */
     private static final Duration STRAGGLER_PATIENCE = Duration.ofMinutes(2);
 
-    private final ClickLedgerClient writer;
+    private final List<Origin> origins;
     private final LoadPlan plan;
     private final Progress.Listener listener;
-    private final Meter meter = new Meter();
+    private final Meter meter;
     private volatile boolean sending = true;
     private boolean manualClock;
 
-    /** The writer sends the traffic. Reads go through the target's own client, so they never queue behind it. */
-    public LoadRun(ClickLedgerClient writer, LoadPlan plan, Progress.Listener listener) {
-        this.writer = writer;
+    /** The origins share the attempts and the reads, and the first sends the verdicts. */
+    public LoadRun(List<Origin> origins, LoadPlan plan, Progress.Listener listener) {
+        this.origins = origins;
+        meter = new Meter(origins.stream()
+                .map(Origin::zone)
+                .filter(zone -> !zone.isEmpty())
+                .toList());
         this.plan = plan;
         this.listener = listener;
     }
@@ -42,7 +45,7 @@ public final class LoadRun {
     /** Only sends. Any server that takes {@code POST /v1/clicks} will do, if the plan voids nothing. */
     public LoadReport sendOnly() {
         Traffic traffic = traffic(() -> 1, () -> System.currentTimeMillis() + LEAD_MS);
-        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(origins, traffic, plan.sending(), meter);
         Sent sent = new RealTimeRun(plan.schedule(), plan.sending(), sender, meter, startNs(traffic)).run(listener);
         return report(traffic, sent, null, null);
     }
@@ -70,10 +73,13 @@ public final class LoadRun {
     }
 
     private LoadReport inRealTime(Target target, Traffic traffic, long startNs) {
-        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(origins, traffic, plan.sending(), meter);
         LongSupplier offsetMs = () -> (System.nanoTime() - startNs) / 1_000_000;
-        Crew observers = startDashboards(target, traffic, sender, offsetMs, startNs);
-        new Freshness(target, traffic, meter, sender, offsetMs, () -> sending).start(observers, startNs);
+        Crew observers = startDashboards(traffic, sender, offsetMs, startNs);
+        for (Origin origin : origins) {
+            new Freshness(target.through(origin.reader()), origin, traffic, meter, sender, offsetMs, () -> sending)
+                    .start(observers, startNs);
+        }
         Sent sent = whileObserved(
                 observers,
                 sender,
@@ -95,9 +101,9 @@ public final class LoadRun {
     private LoadReport onManualClock(Target target) {
         Billing billing = target.billing();
         Traffic traffic = traffic(target::unusedSeed, () -> billing.nextStartMs(target.nowMs()));
-        LoadSender sender = new LoadSender(writer, traffic, plan.sending(), meter);
+        LoadSender sender = new LoadSender(origins, traffic, plan.sending(), meter);
         ManualClockRun run = new ManualClockRun(target, traffic, sender, meter);
-        Crew observers = startDashboards(target, traffic, sender, run::offsetMs, System.nanoTime());
+        Crew observers = startDashboards(traffic, sender, run::offsetMs, System.nanoTime());
         Sent sent = whileObserved(observers, sender, () -> run.run(listener));
         if (plan.checkedAdvertisers() == 0) {
             return report(traffic, sent, null, null);
@@ -119,12 +125,16 @@ public final class LoadRun {
         return report(traffic, sent, sealSeconds, check);
     }
 
-    private Crew startDashboards(
-            Target target, Traffic traffic, LoadSender sender, LongSupplier offsetMs, long startNs) {
+    private Crew startDashboards(Traffic traffic, LoadSender sender, LongSupplier offsetMs, long startNs) {
         Crew observers = new Crew(sender::fail);
         if (plan.readsPerSecond() > 0) {
-            Dashboards dashboards = new Dashboards(target.client(), traffic, meter, offsetMs);
-            observers.start("dashboards", () -> dashboards.read(plan.readsPerSecond(), startNs, () -> sending));
+            for (Origin origin : origins) {
+                Dashboards dashboards = new Dashboards(origin, traffic, meter, offsetMs);
+                observers.start(
+                        "dashboards",
+                        origin,
+                        () -> dashboards.read(plan.readsPerSecond() / origins.size(), startNs, () -> sending));
+            }
         }
         return observers;
     }
@@ -174,6 +184,7 @@ public final class LoadRun {
                 clicks,
                 meter.totals(),
                 meter.report(),
+                meter.reportByZone(),
                 sealSeconds,
                 check);
     }

@@ -6,22 +6,22 @@ import clickledger.bench.traffic.TrafficWriter;
 import clickledger.client.Batch;
 import clickledger.client.BatchResult;
 import clickledger.client.Click;
-import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.client.Try;
 import clickledger.client.http.Callbacks;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /** Turns spans of the traffic into requests, and keeps the run's first failure. */
 final class LoadSender {
-    private final ClickLedgerClient client;
+    private final List<Origin> origins;
     private final Traffic traffic;
     private final LoadPlan.Sending sending;
     private final Meter meter;
@@ -35,8 +35,8 @@ final class LoadSender {
         default void end() {}
     }
 
-    LoadSender(ClickLedgerClient client, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
-        this.client = client;
+    LoadSender(List<Origin> origins, Traffic traffic, LoadPlan.Sending sending, Meter meter) {
+        this.origins = origins;
         this.traffic = traffic;
         this.sending = sending;
         this.meter = meter;
@@ -53,9 +53,10 @@ final class LoadSender {
         long block = sending.shape().blockAttempts();
         long stride = block * sending.parts();
         AtomicLong next = new AtomicLong(from + block * sending.part());
-        for (int thread = 0; thread < sending.threads(); thread++) {
-            crew.start("clicks-" + thread, () -> {
-                Attempts attempts = sending.routing() ? routed() : plain();
+        for (int thread = 0; thread < Math.ceilDiv(sending.threads(), origins.size()) * origins.size(); thread++) {
+            Origin origin = origins.get(thread % origins.size());
+            crew.start("clicks-" + thread, origin, () -> {
+                Attempts attempts = sending.routing() ? routed(origin) : plain(origin);
                 while (goOn.getAsBoolean() && !failed()) {
                     long first = next.getAndAdd(stride);
                     if (first >= to) {
@@ -71,7 +72,7 @@ final class LoadSender {
         return () -> Math.min(to, next.get());
     }
 
-    private Attempts plain() {
+    private Attempts plain(Origin origin) {
         TrafficWriter writer = new TrafficWriter(traffic, sending.format());
         Batch.Builder builder = new Batch.Builder(Batch.Kind.CLICKS);
         TrafficWriter.Lines lines = builder::addJson;
@@ -83,17 +84,29 @@ final class LoadSender {
             String phase = traffic.schedule().stretchOf(request.end() - 1).phase();
             long dueNs = request.dueNs(attemptDueNs);
             Pace.sleepUntilTick(dueNs);
-            send(batch, meter::tried, result -> meter.requestConfirmed(new Meter.Due(phase, dueNs), result));
+            send(
+                    origin,
+                    batch,
+                    Meter::tried,
+                    (into, result) -> into.requestConfirmed(new Meter.Due(phase, dueNs), result));
         };
     }
 
-    private Attempts routed() {
+    private Attempts routed(Origin origin) {
         return new RoutedAttempts(
-                client.openBatches(Batch.Kind.CLICKS),
+                origin.writer().openBatches(Batch.Kind.CLICKS),
                 new TrafficWriter(traffic, sending.format()),
                 traffic.schedule(),
                 sending.shape(),
-                closed -> send(closed.batch(), meter::tried, result -> meter.attemptsConfirmed(closed.tags(), result)));
+                closed -> send(
+                        origin,
+                        closed.batch(),
+                        Meter::tried,
+                        (into, result) -> into.attemptsConfirmed(closed.tags(), result)));
+    }
+
+    Origin verdictOrigin() {
+        return origins.getFirst();
     }
 
     /** Sends now the verdicts that are due from one offset to another. */
@@ -104,7 +117,11 @@ final class LoadSender {
         Runnable flush = () -> {
             if (batch.size() > 0 && !failed()) {
                 long dueNs = requestDueNs.getAsLong();
-                send(batch.build(), _ -> {}, result -> meter.verdictsConfirmed(phase, dueNs, result));
+                send(
+                        verdictOrigin(),
+                        batch.build(),
+                        (_, _) -> {},
+                        (into, result) -> into.verdictsConfirmed(phase, dueNs, result));
             }
         };
         traffic.fraud().forEachDue(fromMs, toMs, (index, fraud, retraction) -> {
@@ -118,16 +135,19 @@ final class LoadSender {
         flush.run();
     }
 
-    private void send(Batch batch, Consumer<Try> onTry, Consumer<BatchResult> onConfirmed) {
-        failWith(client.send(batch, onTry).thenAccept(result -> {
-            result.outcomes().forEach(LoadSender::requireConfirmed);
-            onConfirmed.accept(result);
-        }));
+    private void send(
+            Origin origin, Batch batch, BiConsumer<Meter, Try> onTry, BiConsumer<Meter, BatchResult> onConfirmed) {
+        failWith(origin.writer()
+                .send(batch, tried -> meter.at(origin, into -> onTry.accept(into, tried)))
+                .thenAccept(result -> {
+                    result.outcomes().forEach(LoadSender::requireConfirmed);
+                    meter.at(origin, into -> onConfirmed.accept(into, result));
+                }));
     }
 
     /** Sends a click that is no part of the traffic, and is not measured. */
-    void sendProbe(Click click) {
-        failWith(client.submit(click).thenAccept(LoadSender::requireConfirmed));
+    void sendProbe(Origin origin, Click click) {
+        failWith(origin.writer().submit(click).thenAccept(LoadSender::requireConfirmed));
     }
 
     private void failWith(CompletableFuture<?> write) {
@@ -148,7 +168,7 @@ final class LoadSender {
 
     /** Waits until all that was sent is confirmed, and throws the first failure. */
     void awaitConfirmed() {
-        client.flush();
+        origins.forEach(origin -> origin.writer().flush());
         Throwable first = failure.get();
         if (first != null) {
             throw first instanceof RuntimeException unchecked ? unchecked : new CompletionException(first);

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Meter {
     }
 
     private final Map<String, Phase> phases = new LinkedHashMap<>();
+    private final Map<String, Meter> zones = new LinkedHashMap<>();
     private final Histogram recentConfirmations = new Histogram(SIGNIFICANT_DIGITS);
     private final Silences silences = new Silences(System.nanoTime());
     private @Nullable Phase current;
@@ -55,8 +57,29 @@ final class Meter {
         }
     }
 
+    /** Each of the zones is also measured by itself. */
+    Meter(List<String> zoneNames) {
+        zoneNames.forEach(zone -> zones.put(zone, new Meter(List.of())));
+    }
+
+    /** Takes a measurement for the whole run, and for its zone. */
+    void at(Origin origin, Consumer<Meter> measurement) {
+        measurement.accept(this);
+        Meter zone = zones.get(origin.zone());
+        if (zone != null) {
+            measurement.accept(zone);
+        }
+    }
+
+    List<LoadReport.Zone> reportByZone() {
+        return zones.entrySet().stream()
+                .map(zone -> new LoadReport.Zone(zone.getKey(), zone.getValue().report()))
+                .toList();
+    }
+
     /** Ends the current phase, unless it is the one that is named. Null begins none. */
     synchronized void enter(@Nullable String name, long attemptsDue) {
+        zones.values().forEach(zone -> zone.enter(name, attemptsDue / zones.size()));
         Phase next = name == null ? null : phase(name);
         if (current != null && !current.equals(next)) {
             current.durationNs = System.nanoTime() - current.startNs;

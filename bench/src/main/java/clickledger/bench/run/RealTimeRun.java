@@ -33,7 +33,7 @@ final class RealTimeRun {
         LongSupplier attemptsSent = sender.startAttempts(
                 crew, 0, schedule.attempts(), index -> startNs + schedule.dueNs(index), this::goOn);
         if (sending.part() == 0) {
-            crew.start("verdicts", this::sendVerdicts);
+            crew.start("verdicts", sender.verdictOrigin(), this::sendVerdicts);
         }
         try {
             report(listener);

@@ -28,8 +28,16 @@ public final class Target {
     private final JsonNode settings;
 
     public Target(ClickLedgerClient client) {
+        this(client, client.get("/v1/status"));
+    }
+
+    private Target(ClickLedgerClient client, JsonNode settings) {
         this.client = client;
-        this.settings = client.get("/v1/status");
+        this.settings = settings;
+    }
+
+    Target through(ClickLedgerClient other) {
+        return new Target(other, settings);
     }
 
     public boolean manualClock() {

@@ -57,8 +57,12 @@ public final class ClusterOptions {
 
     /** The same, through only this node. */
     public static ClusterOptions of(Path directory, String url) {
+        return of(directory, List.of(url));
+    }
+
+    public static ClusterOptions of(Path directory, List<String> urls) {
         ClusterOptions options = of(directory);
-        options.urls = List.of(url);
+        options.urls = urls;
         return options;
     }
 

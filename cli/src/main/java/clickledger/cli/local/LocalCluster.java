@@ -41,8 +41,14 @@ public final class LocalCluster {
      * What a new cluster is to be.
      *
      * @param tls as on separate machines, to rehearse or measure that
+     * @param zones one for each node, or none
      */
-    public record Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls) {
+    public record Shape(
+            int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls, List<String> zones) {
+        public Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings, boolean tls) {
+            this(nodes, manualClock, settings, tls, List.of());
+        }
+
         public Shape(int nodes, @Nullable Instant manualClock, Map<String, String> settings) {
             this(nodes, manualClock, settings, false);
         }
@@ -116,6 +122,9 @@ public final class LocalCluster {
         }
         List<Member> members = IntStream.rangeClosed(1, nodes)
                 .mapToObj(id -> member(id, port, dialledPort.applyAsInt(id), shape.tls))
+                .map(member -> shape.zones.isEmpty()
+                        ? member
+                        : new Member(member.id(), member.peerAddress(), member.url(), shape.zones.get(member.id() - 1)))
                 .toList();
         Map<String, String> settings = new HashMap<>(shape.settings);
         if (shape.tls) {
