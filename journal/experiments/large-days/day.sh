@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Sends days of the default traffic to one node, seals the last whole one, exports it and verifies it. Run it in a checkout.
 # Usage: day.sh FOLDER PORT SEED ATTEMPTS_A_SECOND DAYS SHARDS [SETTING=VALUE ...]
-# 5800 a second make 50 million a day. The export stays in FOLDER/export. With SEAL_ONLY=1 it ends after the seal's checks.
+# 5800 a second make 50 million a day. The export stays in FOLDER/export. With SEAL_ONLY=1 it ends after the seal's checks,
+# and with CLICKS_ONLY=1 after the export of clicks.
 set -euo pipefail
 folder=$1 port=$2 seed=$3 rate=$4 days=$5 shards=$6
 shift 6
@@ -40,6 +41,8 @@ if [[ -n ${SEAL_ONLY:-} ]]; then
   echo "seed $seed: threads of queries $(($(ticks) * 10)) ms"
   exit
 fi
+step clicks ./clickledger export --clicks --dir "$folder/cluster" --period "$day" --out "$folder/clicks"
+[[ -z ${CLICKS_ONLY:-} ]] || exit 0
 step export ./clickledger export --dir "$folder/cluster" --period "$day" --out "$folder/export"
 ./clickledger local down --dir "$folder/cluster" >/dev/null
 step verify ./clickledger verify "$folder/export" --scratch "$folder"

@@ -6,4 +6,15 @@ public final class Rules {
     public static final int VERSION = 2;
 
     private Rules() {}
+
+    /** Runs {@code rules.sql} for a slice of stamps, which ends before {@code toMs}. */
+    static void define(Database database, PeriodBorders borders, long fromMs, long toMs) {
+        database.set("start_ms", borders.startMs());
+        database.set("end_ms", borders.endMs());
+        database.set("previous_cut_ms", borders.previousCutMs());
+        database.set("from_ms", fromMs);
+        database.set("to_ms", toMs);
+        database.set("rules_version", VERSION);
+        database.execute(Database.script("rules"));
+    }
 }

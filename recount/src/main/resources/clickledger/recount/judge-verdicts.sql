@@ -66,22 +66,29 @@ CREATE OR REPLACE TABLE voids AS
 
 -- A click's changes within the slice add up to its state at the end less its state at the start. For a click of an
 -- earlier period, only what is stamped from the previous cut on is billed to this one.
-INSERT INTO corrections
+CREATE OR REPLACE TABLE turned AS
 WITH stands AS (
-    SELECT c.position, c.advertiser_id, c.ad_id, c.event_time_ms, c.cost_micros, c.source,
-        v.void_from_ms,
+    SELECT c.click_id, c.position, c.stamp_ms, c.advertiser_id, c.ad_id, c.event_time_ms, c.cost_micros, c.source,
+        v.verdict_id, v.position AS void_position, v.void_from_ms,
         coalesce(v.retracted_ms, 9223372036854775807) AS void_to_ms,
         if(c.event_time_ms < ${start_ms}, greatest(${from_ms}, ${previous_cut_ms}), ${from_ms}) AS before_ms,
         if(c.event_time_ms < ${start_ms}, greatest(${to_ms}, ${previous_cut_ms}), ${to_ms}) AS after_ms
     FROM voids v JOIN clicks c ON c.position = v.click_position
-    WHERE c.event_time_ms < ${end_ms}),
-turned AS (
-    SELECT position, advertiser_id, ad_id, event_time_ms, cost_micros, source,
-        bool_or(void_from_ms < after_ms AND void_to_ms >= after_ms)::INTEGER
-        - bool_or(void_from_ms < before_ms AND void_to_ms >= before_ms)::INTEGER AS voided
-    FROM stands
-    GROUP BY ALL)
+    WHERE c.event_time_ms < ${end_ms})
+SELECT click_id, position, stamp_ms, advertiser_id, ad_id, event_time_ms, cost_micros, source,
+    bool_or(void_from_ms < after_ms AND void_to_ms >= after_ms)::INTEGER
+    - bool_or(void_from_ms < before_ms AND void_to_ms >= before_ms)::INTEGER AS voided,
+    arg_min(verdict_id, if(void_to_ms >= after_ms, (0, void_from_ms, void_position), (1, -void_to_ms, -void_position)))
+        FILTER (void_from_ms < after_ms AND void_from_ms <= void_to_ms) AS verdict_id,
+    max(if(void_to_ms < after_ms, void_to_ms, void_from_ms)) FILTER (void_from_ms < after_ms AND void_from_ms <= void_to_ms) AS changed_ms
+FROM stands
+GROUP BY click_id, position, stamp_ms, advertiser_id, ad_id, event_time_ms, cost_micros, source
+HAVING changed_ms >= min(before_ms);
+
+INSERT INTO turns FROM turned;
+INSERT INTO corrections
 SELECT advertiser_id, ad_id, event_time_ms, -voided, voided, -voided * cost_micros, NULL, source FROM turned WHERE voided <> 0;
+DROP TABLE turned;
 
 INSERT INTO matches
 SELECT sum(row_weight(v.position, c.event_time_ms) * (

@@ -5,7 +5,7 @@ CREATE OR REPLACE VIEW verdicts AS FROM verdict_history WHERE ${in_range};
 -- One id may have millions of attempts, so a void that needs no more looks only at its days.
 CREATE OR REPLACE TABLE judged_days AS FROM day_clicks WHERE click_id_hash IN (FROM judged);
 CREATE OR REPLACE TABLE clicks AS
-    SELECT click_id, click_id_hash AS id_hash, click_position AS position, click_event_time_ms AS event_time_ms,
+    SELECT click_id, click_id_hash AS id_hash, click_position AS position, click_stamp_ms AS stamp_ms, click_event_time_ms AS event_time_ms,
         click_advertiser_id AS advertiser_id, click_ad_id AS ad_id, click_cost_micros AS cost_micros, click_source AS source
     FROM judged_days WHERE click_position = first_position;
 

@@ -40,6 +40,12 @@ CREATE TABLE corrections (
     advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, clicks BIGINT, voided BIGINT, cost_micros BIGINT,
     duplicate_position BIGINT, source VARCHAR);
 
+-- The clicks on which a void took effect or was withdrawn, last at changed_ms. The verdict is the first void that stands at
+-- the slice's end, or else the last that was retracted.
+CREATE TABLE turns (
+    click_id VARCHAR, position BIGINT, stamp_ms BIGINT, advertiser_id BIGINT, ad_id BIGINT, event_time_ms BIGINT, cost_micros BIGINT,
+    source VARCHAR, voided BIGINT, verdict_id VARCHAR, changed_ms BIGINT);
+
 -- Sums of row_weight, for the voids that take effect less those that are withdrawn from a click.
 CREATE TABLE matches (weight BIGINT);
 

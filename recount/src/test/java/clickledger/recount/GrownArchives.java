@@ -83,6 +83,10 @@ final class GrownArchives {
         }
     }
 
+    List<Shard> shards() {
+        return shards;
+    }
+
     Outcome recount(PeriodBorders borders, UnaryOperator<Shard> rule) {
         Counts counts = Counts.ZERO;
         Map<Window, Sums> windows = new HashMap<>();

@@ -1,5 +1,7 @@
 package clickledger.recount;
 
+import static java.util.stream.Collectors.toCollection;
+
 import clickledger.recount.PeriodRecount.Window;
 import clickledger.recount.Row.Attempt;
 import clickledger.recount.Row.Verdict;
@@ -27,9 +29,15 @@ final class Model {
         }
     }
 
+    /** A row of {@link ClickChanges}. The verdicts are those that it may name, which tie in their stamps. */
+    record Change(Attempt click, String change, List<String> verdictIds) {}
+
+    private record Turn(int voided, List<String> verdictIds) {}
+
     private static final class Click {
         final Attempt attempt;
         final List<Long> eventTimesMs = new ArrayList<>();
+        final List<Open> standing = new ArrayList<>();
         int voids;
         long lastStampMs;
 
@@ -48,6 +56,7 @@ final class Model {
         boolean seeking;
 
         Click click;
+        long attachedMs;
 
         Open(Verdict verdict, long position) {
             this.position = position;
@@ -68,6 +77,8 @@ final class Model {
     private final Map<LocalDate, List<Long>> duplicates = new HashMap<>();
     private final Map<LocalDate, Long> voidsDigests = new HashMap<>();
     private final Map<LocalDate, List<SourceTable.Row>> bySource = new HashMap<>();
+    private final Map<LocalDate, List<Change>> billedClicks = new HashMap<>();
+    private final Map<LocalDate, Map<Click, Turn>> turns = new HashMap<>();
     private long position;
     private int ties;
 
@@ -97,6 +108,16 @@ final class Model {
     /** One row for each click that the period bills, credits or bills again. */
     List<SourceTable.Row> changesBySource(LocalDate period) {
         return bySource.getOrDefault(period, List.of());
+    }
+
+    List<Change> changes(LocalDate period) {
+        List<Change> changes = new ArrayList<>(billedClicks.getOrDefault(period, List.of()));
+        turns.getOrDefault(period, Map.of()).forEach((click, turn) -> {
+            if (turn.voided() != 0) {
+                changes.add(new Change(click.attempt, turn.voided() > 0 ? "voided" : "reinstated", turn.verdictIds()));
+            }
+        });
+        return changes;
     }
 
     List<Attempt> clicks() {
@@ -162,6 +183,9 @@ final class Model {
             click = new Click(attempt);
             known.add(click);
             bill(attempt, stampMs, 1, 0);
+            billedClicks
+                    .computeIfAbsent(billingPeriod(attempt, stampMs), _ -> new ArrayList<>())
+                    .add(new Change(attempt, "billed", List.of("")));
         }
         valid.get(attempt.clickId()).add(Map.entry(attempt, click));
         click.lastStampMs = stampMs;
@@ -285,6 +309,9 @@ final class Model {
         open.waiting = !within(open.verdict.stampMs(), DAY_MS, stampMs);
         open.seeking = false;
         open.click = click;
+        open.attachedMs = stampMs;
+        click.standing.add(open);
+        turn(open, stampMs, click.voids == 0 ? 1 : 0);
         digest(open, stampMs, 1, click.voids == 0);
         if (click.voids++ == 0) {
             bill(click.attempt, stampMs, -1, 1);
@@ -294,11 +321,31 @@ final class Model {
     private void detach(Open open, long stampMs) {
         if (open.click != null) {
             digest(open, stampMs, -1, open.click.voids == 1);
+            open.click.standing.remove(open);
+            turn(open, stampMs, open.click.voids == 1 ? -1 : 0);
         }
         if (open.click != null && --open.click.voids == 0) {
             bill(open.click.attempt, stampMs, 1, -1);
         }
         open.click = null;
+    }
+
+    private void turn(Open open, long stampMs, int voided) {
+        List<Open> standing = open.click.standing;
+        List<String> verdictIds = standing.isEmpty()
+                ? verdictsOn(open.verdict.clickId()).stream()
+                        .filter(other -> !other.verdict.isVoid() && other.verdict.stampMs() == stampMs)
+                        .map(other -> other.verdict.verdictId())
+                        .collect(toCollection(() -> new ArrayList<>(List.of(open.verdict.verdictId()))))
+                : standing.stream()
+                        .filter(other -> other.attachedMs == standing.getFirst().attachedMs)
+                        .map(other -> other.verdict.verdictId())
+                        .toList();
+        turns.computeIfAbsent(billingPeriod(open.click.attempt, stampMs), _ -> new HashMap<>())
+                .merge(
+                        open.click,
+                        new Turn(voided, verdictIds),
+                        (old, _) -> new Turn(old.voided() + voided, verdictIds));
     }
 
     private void digest(Open open, long stampMs, int sign, boolean changesClick) {

@@ -126,6 +126,11 @@ class RecountPropertyTest {
             ManualSql.assertFollows(
                     model, period, borders, folder, recount.filesRead().keySet());
         }
+        ClickRows.assertFollow(
+                model.changes(period),
+                new ClickChanges(borders, limits, folder, 1000),
+                List.of(new GrownArchives.Shard(TestArchive.ONLY_SHARD, manifest)),
+                folder);
     }
 
     /** A child is born, and gives birth in turn, at the very stamps of rows. Each simpler rule must give another result. */
@@ -149,6 +154,8 @@ class RecountPropertyTest {
         assertThat(right.counts()).isEqualTo(model.counts(period));
         assertThat(right.windows()).isEqualTo(model.windows(period));
         ManualSql.assertFollows(model, period, borders, folder, right.files());
+        ClickRows.assertFollow(
+                model.changes(period), new ClickChanges(borders, TestArchive.LIMITS, folder), grown.shards(), folder);
         if (seed == 0) {
             assertThat(grown.recount(borders, GrownArchives.Shard::countingInheritedRows)
                             .windows())

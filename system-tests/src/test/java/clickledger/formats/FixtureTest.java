@@ -549,6 +549,10 @@ class FixtureTest {
         clickledger("export --period 2027-01-06 --dir", folder, "--out", export).succeeded();
         assertThat(Files.readString(export.resolve("SHA256SUMS")))
                 .contains(Files.readAllLines(folder.resolve("archive.txt")));
+        for (String day : earlier.length == 0 ? List.of("2027-01-06") : List.of("2027-01-05", "2027-01-06")) {
+            clickledger("export --clicks --period", day, "--dir", folder, "--out", folder.resolve("clicks"))
+                    .succeeded();
+        }
         String hash = row(cluster.node(1).read("/v1/periods/2027-01-06"), "seal_hash");
         clickledger(
                         "verify --seal-hash " + hash,

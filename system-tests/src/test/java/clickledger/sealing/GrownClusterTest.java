@@ -161,6 +161,15 @@ class GrownClusterTest {
         for (String day : List.of(OLD_DAY, DAY, NEXT_DAY)) {
             clickledger("export --period", day, "--dir", folder.resolve("cluster"), "--into", audit)
                     .succeeded();
+            // It fails unless its rows add up to the seal.
+            clickledger(
+                            "export --clicks --period",
+                            day,
+                            "--dir",
+                            folder.resolve("cluster"),
+                            "--out",
+                            folder.resolve("clicks"))
+                    .succeeded();
         }
         // The early, the late and the reinstated clicks, less the old ones.
         assertThat(new ForgedExport(audit.resolve(DAY)).totalByTheManual()).containsExactly(2L * IDS, 2 * IDS * COST);

@@ -3,6 +3,7 @@ package clickledger.cli.audit;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
+import clickledger.core.replica.ShardId;
 import clickledger.recount.audit.SharedFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
-@Command(name = "export", description = "Write a sealed period as Parquet files and its seal, for an audit.")
+@Command(name = "export", description = "Write a period as Parquet files, for an audit or a warehouse.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ExportCommand implements Callable<Integer> {
     private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(5);
@@ -27,14 +31,40 @@ public final class ExportCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--period", required = true, paramLabel = "DAY", description = "The period, such as 2027-01-05.")
-    private LocalDate period;
+    @Spec
+    private CommandSpec command;
+
+    @Mixin
+    private RecountMemory memory;
 
     @Option(
-            names = "--ledger-only",
-            description =
-                    "For a warehouse: entries with entry_id and revision, invoices and credits, and no raw clicks.")
-    private boolean ledgerOnly;
+            names = "--period",
+            paramLabel = "DAY",
+            description = "The period, such as 2027-01-05. With --open, the first day, which may be left out.")
+    private @Nullable LocalDate period;
+
+    @ArgGroup
+    private Content content = new Content();
+
+    private static final class Content {
+        @Option(
+                names = "--clicks",
+                description =
+                        "For a warehouse: each click that was billed, voided or reinstated, in DIR/billing_period=DAY.")
+        boolean clicks;
+
+        @Option(
+                names = "--ledger-only",
+                description =
+                        "For a warehouse: entries with entry_id and revision, invoices and credits, and no raw clicks.")
+        boolean ledgerOnly;
+
+        @Option(
+                names = "--open",
+                description =
+                        "For fraud analysis: the raw rows of the days that are not sealed. Run it again for newer ones.")
+        boolean open;
+    }
 
     @ArgGroup(multiplicity = "1")
     private Place place;
@@ -43,7 +73,7 @@ public final class ExportCommand implements Callable<Integer> {
         @Option(
                 names = "--out",
                 paramLabel = "DIR",
-                description = "A new or empty folder, or an export of this period to finish or mend.")
+                description = "A new or empty folder, or one that the same kind of export has written to.")
         Path own;
 
         @Option(
@@ -55,19 +85,55 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        SharedFolder shared = place.shared == null ? null : new SharedFolder(place.shared);
-        Path folder = shared == null ? place.own : shared.exportOf(period);
-        List<Path> neighbours = shared == null ? List.of() : shared.neighboursOf(period);
+    public Integer call() throws IOException {
+        Path given = place.shared == null ? place.own : place.shared;
         try (ClickLedgerClient client =
                 cluster.client().readTimeout(DOWNLOAD_TIMEOUT).open()) {
-            Exporter exporter = new Exporter(client, period, part -> output.progress("exported %s", part));
-            output.report(
-                    ledgerOnly ? exporter.exportLedgerTo(folder) : exporter.exportTo(folder, neighbours),
-                    done -> output.line(
-                            "Wrote %,d files of %s to %s; %,d were at hand already. The seal's hash is %s.",
-                            done.files(), period, folder, done.reusedFiles(), done.sealHash()));
+            if (content.open) {
+                exportOpen(client, given);
+            } else if (period == null) {
+                throw new ParameterException(command.commandLine(), "Missing required option: '--period=DAY'");
+            } else if (content.clicks) {
+                exportClicks(client, period, given);
+            } else {
+                exportPeriod(client, period);
+            }
         }
         return 0;
+    }
+
+    private void exportOpen(ClickLedgerClient client, Path folder) throws IOException {
+        output.report(
+                new OpenExporter(client).exportTo(folder, period),
+                done -> output.line(
+                        "%s has the %,d files with all rows received from %s until %s; %,d are new.",
+                        folder, done.files(), done.from(), done.completeThrough(), done.newFiles()));
+    }
+
+    private void exportClicks(ClickLedgerClient client, LocalDate day, Path folder) throws IOException {
+        output.report(
+                new ClickExporter(client, day, memory.limits(), this::showProgress).exportTo(folder),
+                done -> output.line(
+                        "%s %s. Its rows add up to the seal's %,d clicks and %,d micros.",
+                        done.written() ? "Wrote" : "Found the finished",
+                        done.folder(),
+                        done.clicks(),
+                        done.costMicros()));
+    }
+
+    private void exportPeriod(ClickLedgerClient client, LocalDate day) throws IOException {
+        SharedFolder shared = place.shared == null ? null : new SharedFolder(place.shared);
+        Path folder = shared == null ? place.own : shared.exportOf(day);
+        List<Path> neighbours = shared == null ? List.of() : shared.neighboursOf(day);
+        Exporter exporter = new Exporter(client, day, this::showProgress);
+        output.report(
+                content.ledgerOnly ? exporter.exportLedgerTo(folder) : exporter.exportTo(folder, neighbours),
+                done -> output.line(
+                        "Wrote %,d files of %s to %s; %,d were at hand already. The seal's hash is %s.",
+                        done.files(), day, folder, done.reusedFiles(), done.sealHash()));
+    }
+
+    private void showProgress(ShardId shard) {
+        output.progress("exported %s", shard);
     }
 }

@@ -3,8 +3,6 @@ package clickledger.cli.audit;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
-import clickledger.cluster.config.Tolerance;
-import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.recount.Hashing;
 import clickledger.recount.audit.ExportFolder;
@@ -21,10 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -33,8 +27,6 @@ import tools.jackson.databind.JsonNode;
 final class Exporter {
     /** The last two count the archive's files: those that were at hand, and the size of the others. */
     record Exported(LocalDate period, String sealHash, int files, long reusedFiles, long fetchedBytes) {}
-
-    private static final int PARALLEL_SHARDS = 6;
 
     private final ClickLedgerClient client;
     private final LocalDate period;
@@ -52,13 +44,13 @@ final class Exporter {
     }
 
     /** Fetches no archive file of which the folder or one of the neighbouring exports has a sound copy. */
-    Exported exportTo(Path path, List<Path> neighbours) throws IOException, InterruptedException {
-        Response document = fetchSeal();
-        SealedPeriod seal = SealedPeriod.parse(document.body());
+    Exported exportTo(Path path, List<Path> neighbours) throws IOException {
+        byte[] document = fetchSeal(client, period);
+        SealedPeriod seal = SealedPeriod.parse(document);
         if (Files.exists(path.resolve("ledger"))) {
             throw new IOException(path + " holds an export of the ledger only; give a full one a folder of its own");
         }
-        try (ExportFolder folder = new ExportFolder(path, document.body(), neighbours)) {
+        try (ExportFolder folder = new ExportFolder(path, document, neighbours)) {
             ExportWriter writer = new ExportWriter(folder);
             List<Callable<ShardId>> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
@@ -72,20 +64,20 @@ final class Exporter {
                 ShardId shard = ShardId.click(i);
                 parts.add(() -> exportArchive(shard, folder));
             }
-            runAll(parts);
+            SideBySide.run(parts, onExported);
             return new Exported(
-                    period, Hashing.of(document.body()), writer.finish(seal), reusedFiles.sum(), fetchedBytes.sum());
+                    period, Hashing.of(document), writer.finish(seal), reusedFiles.sum(), fetchedBytes.sum());
         }
     }
 
     /** The entries with their ids and revisions, the invoices and the credits, but nothing of the archive. */
     Exported exportLedgerTo(Path path) throws IOException {
-        Response document = fetchSeal();
-        SealedPeriod seal = SealedPeriod.parse(document.body());
+        byte[] document = fetchSeal(client, period);
+        SealedPeriod seal = SealedPeriod.parse(document);
         if (Files.exists(path.resolve("empty"))) {
             throw new IOException(path + " holds a full export; give --ledger-only a folder of its own");
         }
-        try (ExportFolder folder = new ExportFolder(path, document.body(), List.of())) {
+        try (ExportFolder folder = new ExportFolder(path, document, List.of())) {
             ExportWriter writer = new ExportWriter(folder);
             new PeriodEntries(client, period).write(seal.ledgerShards().size(), writer);
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
@@ -94,32 +86,16 @@ final class Exporter {
             if (seal.credits() != null) {
                 onExported.accept(exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
             }
-            return new Exported(period, Hashing.of(document.body()), folder.finish(), 0, 0);
+            return new Exported(period, Hashing.of(document), folder.finish(), 0, 0);
         }
     }
 
-    private Response fetchSeal() {
-        Response document = client.request("GET", periodPath + "/seal", null);
+    static byte[] fetchSeal(ClickLedgerClient client, LocalDate period) {
+        Response document = client.request("GET", "/v1/periods/" + period + "/seal", null);
         if (document.status() != 200) {
             throw ApiException.of(document);
         }
-        return document;
-    }
-
-    private void runAll(List<Callable<ShardId>> parts) throws IOException, InterruptedException {
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                PARALLEL_SHARDS, Thread.ofPlatform().name("export-", 0).factory())) {
-            ExecutorCompletionService<ShardId> running = new ExecutorCompletionService<>(threads);
-            parts.forEach(running::submit);
-            try {
-                for (int left = parts.size(); left > 0; left--) {
-                    onExported.accept(running.take().get());
-                }
-            } catch (ExecutionException failure) {
-                threads.shutdownNow();
-                throw new IOException(Refusal.unwrap(failure).getMessage(), failure);
-            }
-        }
+        return document.body();
     }
 
     private ShardId exportLedger(ShardId shard, List<Table> tables, ExportWriter writer) throws IOException {
@@ -134,32 +110,20 @@ final class Exporter {
     }
 
     private ShardId exportArchive(ShardId shard, ExportFolder folder) throws IOException {
-        for (JsonNode file :
-                client.list(periodPath + "/archive/" + shard, "files").toList()) {
-            String name = file.required("name").stringValue();
-            String sha256 = file.required("sha256").stringValue();
+        ArchiveFetcher fetcher = new ArchiveFetcher(client);
+        for (ArchiveFetcher.Listed file : fetcher.filesOf(periodPath, shard)) {
+            String name = shard + "/" + file.name();
             // Shards that have inherited a file come to it at the same time.
-            synchronized (turns.computeIfAbsent(sha256, _ -> new Object())) {
-                if (folder.reuse(shard + "/" + name, sha256)) {
+            synchronized (turns.computeIfAbsent(file.sha256(), _ -> new Object())) {
+                if (folder.reuse(name, file.sha256())) {
                     reusedFiles.increment();
                 } else {
-                    byte[] content = download(shard, name, sha256);
+                    byte[] content = fetcher.download(file);
                     fetchedBytes.add(content.length);
-                    folder.add(shard + "/" + name, content);
+                    folder.add(name, content);
                 }
             }
         }
         return shard;
-    }
-
-    /** A replica may lack the file for a while, or hold a damaged copy that it has not repaired yet. */
-    byte[] download(ShardId shard, String name, String sha256) throws IOException {
-        for (int copy = 0; copy < Tolerance.MAX_REPLICAS; copy++) {
-            Response answer = client.request("GET", "/v1/archive/" + shard + "/" + name + "?copy=" + copy, null);
-            if (answer.status() == 200 && Hashing.of(answer.body()).equals(sha256)) {
-                return answer.body();
-            }
-        }
-        throw new IOException("no replica sent a sound copy of " + name);
     }
 }

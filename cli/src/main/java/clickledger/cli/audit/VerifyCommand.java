@@ -1,7 +1,6 @@
 package clickledger.cli.audit;
 
 import clickledger.cli.api.Output;
-import clickledger.recount.Limits;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.SharedFolder;
 import clickledger.recount.audit.Verifier;
@@ -22,9 +21,6 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
     private record Report(List<Verified> periods) {}
-
-    private static final long SPILL_BYTES = 1L << 40;
-    private static final long LEAST_USUAL_BYTES = 2L << 30;
 
     @Mixin
     private Output output;
@@ -48,11 +44,8 @@ public final class VerifyCommand implements Callable<Integer> {
                     "An earlier export, or a folder of them, to check the carried old rows against. May be repeated.")
     private List<Path> earlier = new ArrayList<>();
 
-    @Option(
-            names = "--memory-mib",
-            paramLabel = "N",
-            description = "Memory for the recount (default: 2048, or 128 for each core if that is more).")
-    private @Nullable Integer memoryMib;
+    @Mixin
+    private RecountMemory memory;
 
     @Option(
             names = "--scratch",
@@ -62,14 +55,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        int cores = Runtime.getRuntime().availableProcessors();
-        // The largest heap is a quarter of the machine's or the container's memory.
-        long usualBytes = Math.max(
-                LEAST_USUAL_BYTES,
-                Math.min(Limits.memoryFor(cores), Runtime.getRuntime().maxMemory()));
-        Limits limits = new Limits(cores, memoryMib == null ? usualBytes : (long) memoryMib << 20, SPILL_BYTES);
-        List<Verified> periods = limits.byAnyPlan(
-                within -> new Verifier(within, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash));
+        List<Verified> periods = memory.limits()
+                .byAnyPlan(within ->
+                        new Verifier(within, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash));
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
     }

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -36,13 +39,13 @@ final class Export {
 
     private static final Pattern CHECKSUM = Pattern.compile("([0-9a-f]{64})  (" + NAME.pattern() + ")");
 
-    private final Path folder;
+    private final Function<String, Path> locate;
     private final SortedMap<String, String> hashes = new TreeMap<>();
     private final SealedPeriod seal;
 
     Export(Path folder, int threads) throws IOException {
-        this.folder = folder;
-        readChecksums();
+        this.locate = folder::resolve;
+        readChecksums(folder);
         checkHashes(threads);
         firstFile(folder, name -> !hashes.containsKey(name)).ifPresent(name -> {
             throw new BrokenArchiveException(name, "is not listed in " + CHECKSUMS);
@@ -57,6 +60,20 @@ final class Export {
                             + ", but it has no clicks to recount; export the period without --ledger-only, into another folder");
         }
         checkNames();
+    }
+
+    private Export(SealedPeriod seal, Map<String, String> hashes, Function<String, Path> byHash) {
+        this.seal = seal;
+        this.hashes.putAll(hashes);
+        this.locate = name -> byHash.apply(Objects.requireNonNull(hashes.get(name), name));
+    }
+
+    /** Just one click shard's files, which the caller has found to have these hashes. */
+    static Export ofClickShard(
+            SealedPeriod seal, int shard, Map<String, String> hashes, Function<String, Path> byHash) {
+        Map<String, String> inFolder = new HashMap<>();
+        hashes.forEach((name, hash) -> inFolder.put(clickFolder(shard) + name, hash));
+        return new Export(seal, inFolder, byHash);
     }
 
     /** Checks nothing else of the export. */
@@ -110,7 +127,7 @@ final class Export {
     }
 
     Path path(String name) {
-        return folder.resolve(name);
+        return locate.apply(name);
     }
 
     /** The hashes of the files whose names start with the prefix, by the rest of their names. */
@@ -194,7 +211,7 @@ final class Export {
         }
     }
 
-    private void readChecksums() throws IOException {
+    private void readChecksums(Path folder) throws IOException {
         if (!Files.isRegularFile(path(CHECKSUMS))) {
             throw new BrokenArchiveException(CHECKSUMS, "is missing from " + folder);
         }

@@ -1,28 +1,19 @@
 package clickledger.recount.audit;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import clickledger.recount.Hashing;
-import clickledger.recount.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -34,17 +25,11 @@ import java.util.stream.Stream;
 public final class ExportFolder implements AutoCloseable {
     private static final String WORK = ".unfinished";
 
-    /** Its folders hold every advertiser's clicks. */
-    private static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-
     private final Path folder;
     private final List<Path> neighbours;
-    private final FileChannel lock;
-    private final Scratch scratch;
+    private final WorkFolder work;
     private final SortedMap<String, String> hashes = new ConcurrentSkipListMap<>();
     private final Map<String, String> namesByHash = new ConcurrentHashMap<>();
-    private final AtomicLong drafts = new AtomicLong();
 
     /**
      * Takes a folder that is new or empty, or that has this seal already.
@@ -55,14 +40,7 @@ public final class ExportFolder implements AutoCloseable {
         this.folder = folder;
         this.neighbours = neighbours;
         requireOwn(Hashing.of(seal));
-        Path work = Files.createDirectories(folder.resolve(WORK), OWNER_ONLY);
-        lock = FileChannel.open(work.resolve("lock"), CREATE, WRITE);
-        if (!tryLock()) {
-            lock.close();
-            throw new IOException("another export is being written to " + folder);
-        }
-        Scratch.deleteLeftovers(work);
-        scratch = new Scratch(work);
+        work = new WorkFolder(folder.resolve(WORK), folder);
         add(Export.SEAL, seal);
     }
 
@@ -98,7 +76,7 @@ public final class ExportFolder implements AutoCloseable {
 
     /** A new name for a working file or folder. */
     Path draft() {
-        return scratch.resolve("draft-" + drafts.incrementAndGet());
+        return work.draft();
     }
 
     /** Completes the export, and returns how many files it has. */
@@ -115,9 +93,7 @@ public final class ExportFolder implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (lock) {
-            Scratch.delete(folder.resolve(WORK));
-        }
+        work.close();
     }
 
     private void requireOwn(String sealHash) throws IOException {
@@ -133,14 +109,6 @@ public final class ExportFolder implements AutoCloseable {
                     throw new IOException(folder + " is not empty, and holds no export of this period");
                 }
             }
-        }
-    }
-
-    private boolean tryLock() throws IOException {
-        try {
-            return lock.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            return false;
         }
     }
 
@@ -163,11 +131,7 @@ public final class ExportFolder implements AutoCloseable {
     }
 
     private void install(Path draft, String name, String sha256) throws IOException {
-        try (FileChannel channel = FileChannel.open(draft)) {
-            channel.force(false);
-        }
-        Files.createDirectories(path(name).toAbsolutePath().getParent(), OWNER_ONLY);
-        Files.move(draft, path(name), ATOMIC_MOVE);
+        WorkFolder.install(draft, path(name));
         note(name, sha256);
     }
 

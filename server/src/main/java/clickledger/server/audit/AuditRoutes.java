@@ -56,7 +56,11 @@ public final class AuditRoutes {
     private final NodeServices node;
     private final SealCache seals;
 
-    record ArchiveFileView(String name, long sizeBytes, String sha256) {}
+    record ArchiveFileView(String name, long sizeBytes, String sha256) {
+        static ArchiveFileView of(ArchiveFile file) {
+            return new ArchiveFileView(file.ref().name(), file.ref().sizeBytes(), file.sha256());
+        }
+    }
 
     record ArchiveFileList(
             List<ArchiveFileView> files, @Nullable String nextCursor) {}
@@ -88,9 +92,10 @@ public final class AuditRoutes {
                         .allow(Role.FINANCE)
                         .paged()
                         .json(ArchiveFileList.class, this::files),
+                new OpenArchiveRoute(node, seals).route(),
                 Route.get("/v1/archive/{shard}/{name}", "One Parquet file of a click shard's archive")
                         .audited()
-                        .allow(Role.FINANCE)
+                        .allow(Role.FRAUD, Role.FINANCE)
                         .query(Parameter.optional(
                                 "copy", "Which replica's copy to send: 0 (the default), 1 and so on."))
                         .to(PARQUET, this::file),
@@ -152,8 +157,7 @@ public final class AuditRoutes {
                 if (page.size() == limit) {
                     return new ArchiveFileList(page, Cursors.encode(new FileCursor(segment.number(), i)));
                 }
-                ArchiveFile file = read.get(i);
-                page.add(new ArchiveFileView(file.ref().name(), file.ref().sizeBytes(), file.sha256()));
+                page.add(ArchiveFileView.of(read.get(i)));
             }
         }
         return new ArchiveFileList(

@@ -94,7 +94,8 @@ class RolesTest {
             GET /v1/rules/{rule}: fraud finance operator
             POST /v1/rules/{rule}/retract: fraud operator
             GET /v1/periods/{period}/archive/{shard}: finance operator
-            GET /v1/archive/{shard}/{name}: finance operator
+            GET /v1/archive: fraud finance operator
+            GET /v1/archive/{shard}/{name}: fraud finance operator
             GET /v1/periods/{period}/ledger/{shard}/{table}: finance operator
             GET /v1/nodes: operator
             POST /v1/nodes: operator

@@ -5,16 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.Tolerance;
-import clickledger.core.replica.ShardId;
 import clickledger.recount.Hashing;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.LocalDate;
 import org.junit.jupiter.api.Test;
 
-class ExporterTest {
+class ArchiveFetcherTest {
     @Test
     void itAsksTheLastOfTheMostReplicas() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -28,8 +26,8 @@ class ExporterTest {
         try (ClickLedgerClient client = ClickLedgerClient.to(
                         "http://127.0.0.1:" + server.getAddress().getPort())
                 .open()) {
-            Exporter exporter = new Exporter(client, LocalDate.EPOCH, _ -> {});
-            assertThat(exporter.download(ShardId.click(0), "file", Hashing.of(sound)))
+            assertThat(new ArchiveFetcher(client)
+                            .download(new ArchiveFetcher.Listed("click-0", "file", Hashing.of(sound))))
                     .isEqualTo(sound);
         } finally {
             server.stop(0);
