@@ -111,6 +111,14 @@ groups:
           summary: "Node {{ $labels.node }} is much slower than the others, so leads and clients avoid it."
           runbook: docs/runbooks.md#nodeslow
 
+      - alert: LinkBad
+        expr: max by (job, link) (avg_over_time(clickledger_link_detoured[5m])) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link between {{ $labels.link }} is cut, lossy or too thin, so its traffic goes through other nodes."
+          runbook: docs/runbooks.md#linkbad
+
       # The second line catches a voter that has gone. It compares with a number that held for an hour, as a move's doesn't.
       - alert: ShardLacksReplicas
         expr: |

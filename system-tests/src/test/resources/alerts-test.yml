@@ -96,6 +96,9 @@ tests:
       - {series: 'clickledger_offload_copies_missing', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
       - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
+      - {series: 'clickledger_link_detoured{instance="a",to="2",link="east and west"}', values: 1x30}
+      - {series: 'clickledger_link_detoured{instance="b",to="1",link="east and west"}', values: 1x30}
+      - {series: 'clickledger_link_detoured{instance="b",to="3",link="north and west"}', values: 0x30}
       - {series: 'clickledger_clock_lag_seconds{job="time"}', values: 259200x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -110,6 +113,7 @@ tests:
           - {labels: '{alertname="OffloadFailing"}', value: 1}
           - {labels: '{alertname="OffloadCopiesMissing"}', value: 1}
           - {labels: '{alertname="NodeSlow"}', value: 1}
+          - {labels: '{alertname="LinkBad"}', value: 1}
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
           - {labels: '{alertname="ElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ReplicaFailing"}', value: 1}

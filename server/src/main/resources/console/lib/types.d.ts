@@ -336,10 +336,17 @@ declare namespace Api {
     measured_at: string;
     checks: { name: string; ok: boolean; problems: string[] }[];
     nodes: NodeHealth[];
+    bad_links: BadLink[];
     click_shards: ShardHealth<ClickFigures>[];
     ledger_shards: ShardHealth<LedgerFigures>[];
     hot_ads: HotAd[];
     mends: Mend[];
+  }
+  interface BadLink {
+    from: number;
+    to: number;
+    via: number;
+    cause: "silent" | "slow";
   }
   interface Mend {
     shard: string;

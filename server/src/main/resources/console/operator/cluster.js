@@ -31,6 +31,7 @@ export function clusterPage({ signal }) {
     before = health;
     return [
       h("div", { class: "checks" }, health.checks.map(checkCard)),
+      health.bad_links.length > 0 && badLinksCard(health.bad_links),
       health.mends.length > 0 && mendsCard(health.mends),
       rateTiles(rates, status),
       sideBySide(nodesCard(rates, status), hotAdsCard(health.hot_ads)),
@@ -164,6 +165,18 @@ function mendsCard(mends) {
     { title: "What was wrong then", kind: "text", cell: (mend) => mend.last_detail },
   ];
   return card("Mended in the last week", table(columns, mends));
+}
+
+/** @param {Api.BadLink[]} links */
+function badLinksCard(links) {
+  /** @type {Column<Api.BadLink>[]} */
+  const columns = [
+    { title: "From node", cell: (link) => String(link.from) },
+    { title: "To node", cell: (link) => String(link.to) },
+    { title: "The link is", cell: (link) => badge(link.cause === "silent" ? "cut" : "lossy or too thin", "warn") },
+    { title: "Traffic goes through node", cell: (link) => String(link.via) },
+  ];
+  return card("Bad links", table(columns, links));
 }
 
 /** @param {Api.HotAd[]} ads */

@@ -21,6 +21,7 @@ final class Faults {
     private static final long DAY_MS = 86_400_000;
     private static final int SICKNESS_RARITY = 5;
     private static final int IMPAIRMENT_GAP_MS = 20_000;
+    private static final int LINK_GAP_MS = 8000;
     private static final int PUT_BACK_GAP_MS = 5000;
     private static final long[] SKEWS_MS = {900, -900, 5000, -5000, 172_800_000, -172_800_000};
     private static final List<String> STEPS = List.of(
@@ -110,6 +111,9 @@ final class Faults {
         strike(dice("mix"), mix, longestGapMs);
         if (dice("impairments").chance(0.3)) {
             strike(dice("impairments"), List.of(this::impairNetwork), IMPAIRMENT_GAP_MS);
+        }
+        if (dice("links").chance(0.3)) {
+            strike(dice("links"), List.of(this::breakLink), LINK_GAP_MS);
         }
         strike(dice("sicknesses"), sicknesses, SICKNESS_RARITY * longestGapMs);
         if (dice("put-backs").chance(0.5)) {
@@ -230,6 +234,20 @@ final class Faults {
         int node = anyNode().id();
         world.network().impair(node, pick(List.of(0, 50, 100)), pick(List.of(0.0, 0.02, 0.1)));
         scheduler.after(random.nextInt(IMPAIRMENT_GAP_MS), () -> world.network().impair(node, 0, 0));
+    }
+
+    /** It lasts until the network next heals, so that other faults meet its detour. */
+    private void breakLink() {
+        Dice links = dice("broken links");
+        int nodes = world.nodes().size();
+        int from = 1 + links.nextInt(nodes);
+        int to = (from + links.nextInt(nodes - 1)) % nodes + 1;
+        if (links.chance(0.7)) {
+            world.network().cutLink(from, to);
+        } else {
+            world.network().starveLink(from, to);
+        }
+        scheduler.after(links.nextInt(LINK_GAP_MS), world.network()::heal);
     }
 
     private void stickLoop() {

@@ -16,6 +16,7 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Clients that send each request until it is answered, and note what they were told. Every delivery carries its own
@@ -45,12 +47,19 @@ final class Writers {
     /** When a verdict's delivery got an answer by which it waits for nothing. */
     private final Map<Verdict, Long> settledAtMs = new HashMap<>();
 
+    private Supplier<Shards> gateways;
     private int unanswered;
     private ShardMap map;
 
     Writers(World world) {
         this.world = world;
         map = world.spec().initialMap();
+        gateways = world::outside;
+    }
+
+    /** Each try then goes through the router that it is given, and not straight to a leader. */
+    void sendThrough(Supplier<Shards> routers) {
+        gateways = routers;
     }
 
     boolean allAnswered() {
@@ -90,7 +99,7 @@ final class Writers {
         }
         long sentAtMs = world.scheduler().nowMs();
         long knownStampMs = lastStampsMs.getOrDefault(shard, 0L);
-        world.outside().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
+        gateways.get().callLeader(shard, request.apply(delivery), TIMEOUT_MS).whenComplete((stored, failure) -> {
             world.scheduler().trace(() -> delivery + " -> " + (failure == null ? stored.stampMs() : failure));
             if (failure == null) {
                 List<T> early = new ArrayList<>();

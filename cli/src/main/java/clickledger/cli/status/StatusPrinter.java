@@ -23,6 +23,7 @@ record StatusPrinter(
     private static final String SHARD_ROW = "%-10s %-7s %16s %12s %10s  %s";
     private static final String MEND_ROW = "%-10s %-5s %-13s %5s  %-24s  %s";
     private static final String UNKNOWN = "-";
+    private static final int MAX_LINKS = 12;
     private static final double GIB = 1 << 30;
 
     void print() {
@@ -45,6 +46,7 @@ record StatusPrinter(
                         node.at("/avoided/detail").stringValue());
             }
         }
+        printBadLinks(health.path("bad_links"));
         for (String line : List.of("survives", "growth")) {
             if (health.path(line).isString()) {
                 output.line("%-11s %s", line, health.get(line).stringValue());
@@ -83,6 +85,21 @@ record StatusPrinter(
             output.line("");
             output.line(MEND_ROW, "mended", "node", "kind", "times", "last at", "what was wrong then");
             health.get("mends").forEach(this::printMend);
+        }
+    }
+
+    private void printBadLinks(JsonNode links) {
+        links.valueStream()
+                .limit(MAX_LINKS)
+                .forEach(link -> output.line(
+                        "%-11s from node %s to node %s %s; its traffic goes through node %s",
+                        "link",
+                        link.get("from"),
+                        link.get("to"),
+                        link.get("cause").stringValue().equals("silent") ? "is cut" : "is lossy or too thin",
+                        link.get("via")));
+        if (links.size() > MAX_LINKS) {
+            output.line("%-11s and %d more, which --json lists", "link", links.size() - MAX_LINKS);
         }
     }
 

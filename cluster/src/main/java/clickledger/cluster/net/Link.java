@@ -1,18 +1,9 @@
 package clickledger.cluster.net;
 
 import clickledger.core.replica.Refusal;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +24,7 @@ final class Link {
     /** The call number of a message that is not answered. */
     static final long NO_ANSWER = 0;
 
-    private static final int CONNECT_TIMEOUT_MS = 1000;
+    private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final long RECONNECT_MS = 500;
     private static final long MAX_UNSENT_BYTES = 128 << 20;
     /** Decoding this much, and then making JSON of it, would hold up the clicks and votes that share the thread. */
@@ -42,15 +33,20 @@ final class Link {
     private final EventLoop loop;
     private final Hello hello;
     private final Frame probe;
-    private final Supplier<CompletableFuture<InetSocketAddress>> address;
-    private final @Nullable Supplier<SslContext> tls;
-    private final ChannelGroup channels;
+    private final Supplier<CompletableFuture<Dialer>> dialers;
     private final Executor decoders;
     private final AtomicLong callIds = new AtomicLong();
     private final AtomicLong unsentBytes = new AtomicLong();
 
     /** How many connections have ended since one was found silent, that one included, with no answer since. */
     private final AtomicInteger silences = new AtomicInteger();
+
+    private final LongAdder sentBytes = new LongAdder();
+    private final LongAdder receivedBytes = new LongAdder();
+
+    // Written on the loop.
+    private volatile long waitingSinceNs = NOT_WAITING;
+    private volatile boolean connected;
 
     // Confined to the loop.
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -59,44 +55,15 @@ final class Link {
     private @Nullable FrameWriter writer;
     private @Nullable SilenceWatch watch;
     private boolean lookingUp;
-    private boolean connected;
+    private boolean retired;
 
-    Link(
-            EventLoop loop,
-            Hello hello,
-            Supplier<CompletableFuture<InetSocketAddress>> address,
-            @Nullable Supplier<SslContext> tls,
-            ChannelGroup channels,
-            Executor decoders) {
+    /** @param dialers is asked anew for each connection */
+    Link(EventLoop loop, Hello hello, Supplier<CompletableFuture<Dialer>> dialers, Executor decoders) {
         this.loop = loop;
-        this.channels = channels;
         this.decoders = decoders;
         this.hello = hello;
         probe = Frame.of(SilenceWatch.PROBE, hello);
-        this.address = address;
-        this.tls = tls;
-    }
-
-    /** Begins a connection to another node. {@code furnish} adds the handlers that follow TLS. */
-    static ChannelFuture dial(
-            EventLoop loop,
-            InetSocketAddress address,
-            @Nullable Supplier<SslContext> tls,
-            ChannelGroup channels,
-            Consumer<Channel> furnish) {
-        return new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel opened) {
-                        channels.add(opened);
-                        PeerTransport.beginPipeline(opened, tls == null ? null : tls.get());
-                        furnish.accept(opened);
-                    }
-                })
-                .connect(address);
+        this.dialers = dialers;
     }
 
     CompletableFuture<Object> call(Object request, long timeoutMs) {
@@ -133,11 +100,35 @@ final class Link {
      */
     void reset() {
         loop.execute(() -> {
-            SslHandler ssl = channel == null ? null : channel.pipeline().get(SslHandler.class);
-            if (channel != null && (ssl == null || ssl.handshakeFuture().isDone())) {
+            if (channel != null && connected && !Dialer.isShakingHands(channel)) {
                 var _ = channel.close();
             }
         });
+    }
+
+    /** Ends it for good after that time, failing the calls that are left. */
+    void retire(long afterMs) {
+        if (!loop.isShuttingDown()) {
+            var _ = loop.schedule(this::retireNow, afterMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** See {@link Wiring.Gauge}. It goes on counting across connections that fail. */
+    long waitMs() {
+        long sinceNs = waitingSinceNs;
+        return sinceNs == NOT_WAITING ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNs() - sinceNs);
+    }
+
+    boolean isConnected() {
+        return connected;
+    }
+
+    long sentBytes() {
+        return sentBytes.sum();
+    }
+
+    long receivedBytes() {
+        return receivedBytes.sum();
     }
 
     /** Whether the successor of a silent connection has passed nothing either. It goes on trying by itself. */
@@ -168,15 +159,27 @@ final class Link {
         }
     }
 
+    private void retireNow() {
+        retired = true;
+        if (channel == null) {
+            unreachable();
+        } else {
+            Dialer.abort(channel);
+        }
+    }
+
     private void connect() {
-        if (!lookingUp) {
+        if (retired) {
+            unreachable();
+        } else if (!lookingUp) {
             lookingUp = true;
-            var _ = address.get()
+            beginToWait();
+            var _ = dialers.get()
                     .whenCompleteAsync(
-                            (found, failure) -> {
+                            (dialer, failure) -> {
                                 lookingUp = false;
-                                if (failure == null) {
-                                    connect(found);
+                                if (failure == null && !retired) {
+                                    connect(dialer);
                                 } else {
                                     unreachable();
                                 }
@@ -185,11 +188,10 @@ final class Link {
         }
     }
 
-    private void connect(InetSocketAddress found) {
-        var connecting = dial(loop, found, tls, channels, opened -> {
+    private void connect(Dialer dialer) {
+        var connecting = dialer.dial(loop, opened -> {
             writer = FrameWriter.of(opened, goneBytes -> unsentBytes.addAndGet(-goneBytes));
-            watch = new SilenceWatch(
-                    opened, hello.toNode(), () -> greet(probe), () -> !calls.isEmpty() || silences.get() > 0);
+            watch = new SilenceWatch(opened, hello.toNode(), this::probe, () -> !calls.isEmpty() || silences.get() > 0);
             opened.pipeline().addLast(watch, FrameDecoder.forCaller(this::receive));
         });
         channel = connecting.channel();
@@ -212,6 +214,21 @@ final class Link {
         unposted.clear();
     }
 
+    private void probe() {
+        beginToWait();
+        greet(probe);
+    }
+
+    private void beginToWait() {
+        if (waitingSinceNs == NOT_WAITING) {
+            waitingSinceNs = nowNs();
+        }
+    }
+
+    private long nowNs() {
+        return loop.ticker().nanoTime();
+    }
+
     private void greet(Frame frame) {
         unsentBytes.addAndGet(frame.sizeBytes());
         Objects.requireNonNull(writer).write(frame);
@@ -227,6 +244,7 @@ final class Link {
 
     private void write(Frame frame) {
         Objects.requireNonNull(writer).write(frame);
+        sentBytes.add(frame.sizeBytes());
         Objects.requireNonNull(watch).wrote(frame.sizeBytes());
     }
 
@@ -292,9 +310,10 @@ final class Link {
     }
 
     private void receive(Frame frame) {
+        receivedBytes.add(frame.sizeBytes());
         if (frame.callId() == SilenceWatch.PROBE) {
             silences.set(0);
-            Objects.requireNonNull(watch).answered();
+            waitingSinceNs = Objects.requireNonNull(watch).answered().orElse(NOT_WAITING);
         }
         Call call = calls.remove(frame.callId());
         if (call == null) {

@@ -4,12 +4,10 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.config.SettingText;
 import clickledger.cluster.machine.LocalMachine;
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.cluster.machine.SharedBuffer;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -35,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * All traffic between nodes, Raft's and file copies included, on one TCP port.
  */
-public final class PeerTransport implements Transport, AutoCloseable {
+public final class PeerTransport implements Transport, Wiring, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
 
     private final int self;
@@ -58,7 +57,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
     private final Streams streams;
     private final Frame probeAnswer =
             Frame.of(SilenceWatch.PROBE, new Refused(Refusal.Code.UNAVAILABLE, "it is only a probe"));
-    private final Map<Route, Link> links = new ConcurrentHashMap<>();
+    private final Relay relay = new Relay();
+    private final Routes routes;
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
     /** Both ends of mutual TLS. They are asked for anew for each connection. */
@@ -67,9 +67,6 @@ public final class PeerTransport implements Transport, AutoCloseable {
 
         SslContext client();
     }
-
-    /** A node's new machine gets connections of its own. */
-    private record Route(Member member, int generation, Request.Lane lane) {}
 
     public PeerTransport(int self, String clusterId, Directory directory, @Nullable Tls tls, LocalMachine machine) {
         this.self = self;
@@ -83,6 +80,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
         streams = new Streams(machine.streamThreads());
+        routes = new Routes(directory, this::newLink);
     }
 
     /** Starts to accept connections. A request whose handler is not there yet is refused. */
@@ -96,7 +94,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
                     @Override
                     protected void initChannel(Channel accepted) {
                         channels.add(accepted);
-                        beginPipeline(accepted, tls == null ? null : tls.server());
+                        Dialer.beginPipeline(accepted, tls == null ? null : tls.server());
                         accepted.pipeline().addLast(FrameDecoder.forCallee(new Requests(accepted)::receive));
                     }
                 })
@@ -120,7 +118,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         try {
             CompletableFuture<?> answer = node == self
                     ? deadlines.bounded(dispatch(self, request), self, timeoutMs)
-                    : linkFor(node, request).call(request, timeoutMs);
+                    : routes.link(node, request.lane()).call(request, timeoutMs);
             return (CompletableFuture<R>) answer;
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
@@ -137,7 +135,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
         if (node == self) {
             forget(dispatch(self, request));
         } else if (directory.find(node).isPresent()) {
-            linkFor(node, request).send(request);
+            routes.link(node, request.lane()).send(request);
         }
     }
 
@@ -156,20 +154,40 @@ public final class PeerTransport implements Transport, AutoCloseable {
     @Override
     public void reset(int node) {
         streams.reset(node);
-        links.forEach((route, link) -> {
-            if (route.member().id() == node) {
-                link.reset();
-            }
-        });
+        routes.reset(node);
     }
 
     @Override
     public boolean isSilent(int node) {
-        return directory
-                .find(node)
-                .map(member -> links.get(new Route(member, directory.generation(node), Request.Lane.DATA)))
-                .filter(Link::isSilent)
-                .isPresent();
+        return routes.find(node).filter(route -> route.data().isSilent()).isPresent();
+    }
+
+    @Override
+    public Gauge gauge(int node) {
+        return routes.find(node).map(route -> route.gauge(streams.waitMs(node))).orElse(Gauge.UNUSED);
+    }
+
+    @Override
+    public void route(int node, int via, boolean gently) {
+        routes.change(node, via, gently);
+        if (!gently) {
+            streams.reset(node);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A handler is registered with its request's answer type.
+    public <R> CompletableFuture<R> callAside(int node, int via, Request<R> request, long timeoutMs) {
+        try {
+            return (CompletableFuture<R>) routes.aside(node, via).call(request, timeoutMs);
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    @Override
+    public void closeAside(int node) {
+        routes.closeAside(node);
     }
 
     /** Makes every peer show its certificate again, on a new connection. */
@@ -181,16 +199,6 @@ public final class PeerTransport implements Transport, AutoCloseable {
     @Override
     public void close() {
         channels.close().awaitUninterruptibly();
-    }
-
-    static void beginPipeline(Channel channel, @Nullable SslContext tls) {
-        if (tls == null) {
-            SharedBuffer.serveReadsOf(channel);
-        } else {
-            channel.config()
-                    .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, SharedBuffer.BYTES));
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-        }
     }
 
     static void drop(Channel channel, Throwable cause) {
@@ -216,17 +224,13 @@ public final class PeerTransport implements Transport, AutoCloseable {
         List<Frame> greeting = List.of(
                 Frame.of(Link.NO_ANSWER, directory.hello(clusterId, member.id())),
                 Frame.of(SocketInflow.CALL, request));
-        Futures.whenDone(lookUp(member), (found, failure) -> {
+        Futures.whenDone(dialer(member, routes.via(member.id()), request.lane()), (dialer, failure) -> {
             if (failure != null) {
                 inflow.breakOff("has no address");
                 return;
             }
-            ChannelFuture dialing = Link.dial(
-                    thread,
-                    found,
-                    tls == null ? null : tls::client,
-                    channels,
-                    opened -> opened.pipeline().addLast(inflow));
+            ChannelFuture dialing =
+                    dialer.dial(thread, opened -> opened.pipeline().addLast(inflow));
             dialing.addListener(done -> {
                 if (done.isSuccess()) {
                     inflow.begin(dialing.channel(), greeting);
@@ -241,22 +245,27 @@ public final class PeerTransport implements Transport, AutoCloseable {
         return laneThreads.apply(lane).orElseGet(threads::next);
     }
 
-    private Link linkFor(int node, Request<?> request) {
-        Member member = directory
-                .find(node)
-                .orElseThrow(() -> new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is not a member"));
-        return links.computeIfAbsent(new Route(member, directory.generation(node), request.lane()), this::newLink);
+    private Link newLink(Member member, int via, Request.Lane lane) {
+        return new Link(
+                threadFor(lane), directory.hello(clusterId, member.id()), () -> dialer(member, via, lane), decoders);
     }
 
-    private Link newLink(Route route) {
-        Member member = route.member();
-        return new Link(
-                threadFor(route.lane()),
-                directory.hello(clusterId, member.id()),
-                () -> lookUp(member),
-                tls == null ? null : tls::client,
-                channels,
-                decoders);
+    private CompletableFuture<Dialer> dialer(Member member, int via, Request.Lane lane) {
+        Supplier<SslContext> client = tls == null ? null : tls::client;
+        if (via == DIRECT) {
+            return lookUp(member).thenApply(address -> new Dialer(address, List.of(), client, channels));
+        }
+        List<Frame> toRelay = List.of(
+                Frame.of(Link.NO_ANSWER, directory.hello(clusterId, via)),
+                Frame.of(Relay.CALL, new Relay.Tunnel(member.id(), lane)));
+        return lookUp(via).thenApply(address -> new Dialer(address, toRelay, client, channels));
+    }
+
+    private CompletableFuture<InetSocketAddress> lookUp(int node) {
+        return directory
+                .find(node)
+                .map(this::lookUp)
+                .orElseGet(() -> CompletableFuture.failedFuture(Routes.noMember(node)));
     }
 
     /** Netty would wait for the name server on a thread that carries heartbeats, or on the node's loop. */
@@ -359,6 +368,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
                 answers.writeSoon(probeAnswer);
                 return;
             }
+            if (callId == Relay.CALL) {
+                tunnel(from, frame);
+                return;
+            }
             CompletableFuture<?> handled = handle(from, frame);
             if (callId == Link.NO_ANSWER) {
                 forget(handled);
@@ -377,6 +390,25 @@ public final class PeerTransport implements Transport, AutoCloseable {
             } catch (RuntimeException | Error e) {
                 return CompletableFuture.failedFuture(e);
             }
+        }
+
+        /** Only for a member, and only to a member's address. The two ends bring their own TLS. */
+        private void tunnel(Hello from, Frame frame) {
+            CompletableFuture<InetSocketAddress> onward = CompletableFuture.completedFuture(frame)
+                    .thenCompose(_ -> {
+                        Relay.Tunnel asked = (Relay.Tunnel) frame.message();
+                        directory.admit(from, asked);
+                        return lookUp(asked.node());
+                    });
+            var _ = onward.whenCompleteAsync(
+                    (address, failure) -> {
+                        if (failure == null) {
+                            relay.carry(channel, new Dialer(address, List.of(), null, channels));
+                        } else {
+                            var _ = channel.close();
+                        }
+                    },
+                    thread);
         }
 
         /** A stream has no way to say why not, so its caller then asks by other means. */

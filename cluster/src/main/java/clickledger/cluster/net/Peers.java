@@ -53,6 +53,7 @@ public final class Peers {
     private final Map<Integer, Long> heardMs = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> answering = new ConcurrentHashMap<>();
     private final Map<Integer, Long> changedMs = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> reroutings = new ConcurrentHashMap<>();
     private final Set<Integer> lost = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> everLed = ConcurrentHashMap.newKeySet();
     private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
@@ -282,6 +283,13 @@ public final class Peers {
         return clock.trustedNowMs(voters);
     }
 
+    /** Has the route to the node changed. Heartbeats that die with the old route say nothing of the node, and a new one goes at once. */
+    void reroute(int node, Runnable change) {
+        reroutings.merge(node, 1, Integer::sum);
+        change.run();
+        ping(node, ownHeartbeat());
+    }
+
     private NodeView view(Member member) {
         Heartbeat heartbeat = latest.get(member.id());
         if (heartbeat == null || !isUp(member.id())) {
@@ -319,7 +327,11 @@ public final class Peers {
 
     private void ping(int node, Heartbeat own) {
         long sentMs = loop.elapsedMs();
+        int route = reroutings.getOrDefault(node, 0);
         Futures.whenDone(transport.call(node, own, TIMEOUT_MS), (answer, failure) -> {
+            if (failure != null && route != reroutings.getOrDefault(node, 0)) {
+                return;
+            }
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
                 distance.answered(node, loop.elapsedMs() - sentMs);

@@ -3,8 +3,8 @@ package clickledger.cluster.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -23,6 +23,9 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private static final long PATIENCE_MS = 1500;
     private static final long PROBE_EVERY_BYTES = 128 << 10;
 
+    /** Such a probe leaves with a message, and so costs no packet. */
+    private static final long PROBE_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** A probe gets the time that the bytes before it would take at 1 Mbit/s. */
     private static final long SLOWEST_BYTES_PER_MS = 125;
 
@@ -31,20 +34,24 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     private final Runnable sendProbe;
     private final BooleanSupplier awaitsAnswers;
 
-    /** For each unanswered probe, the bytes between it and the one before. */
-    private final ArrayDeque<Long> probes = new ArrayDeque<>();
+    private final ArrayDeque<Probe> probes = new ArrayDeque<>();
 
     private long unprobedBytes;
+    private long probedNs;
     private boolean gaveUp;
 
     /** Counted in ticks, so that a pause of this process closes nothing. */
     private long silentMs;
+
+    /** One that is unanswered, with the bytes between it and the one before. */
+    private record Probe(long sentNs, long bytesBefore) {}
 
     SilenceWatch(Channel channel, int toNode, Runnable sendProbe, BooleanSupplier awaitsAnswers) {
         this.channel = channel;
         this.toNode = toNode;
         this.sendProbe = sendProbe;
         this.awaitsAnswers = awaitsAnswers;
+        probedNs = nowNs() - PROBE_EVERY_NS;
     }
 
     void start() {
@@ -54,13 +61,17 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
 
     void wrote(long bytes) {
         unprobedBytes += bytes;
-        if (unprobedBytes >= PROBE_EVERY_BYTES) {
+        if (unprobedBytes >= PROBE_EVERY_BYTES || nowNs() - probedNs >= PROBE_EVERY_NS) {
             probe();
         }
     }
 
-    void answered() {
+    /** Gives the time at which the oldest probe left that is still unanswered. */
+    OptionalLong answered() {
         probes.poll();
+        return probes.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(probes.getFirst().sentNs());
     }
 
     /** Whether it has closed the connection. */
@@ -75,8 +86,7 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
     }
 
     private void tick() {
-        SslHandler ssl = channel.pipeline().get(SslHandler.class);
-        if (ssl != null && !ssl.handshakeFuture().isDone()) {
+        if (Dialer.isShakingHands(channel)) {
             return;
         }
         if (probes.isEmpty()) {
@@ -86,18 +96,22 @@ final class SilenceWatch extends ChannelInboundHandlerAdapter {
             return;
         }
         silentMs += TICK_MS;
-        if (silentMs > PATIENCE_MS + probes.getFirst() / SLOWEST_BYTES_PER_MS) {
+        if (silentMs > PATIENCE_MS + probes.getFirst().bytesBefore() / SLOWEST_BYTES_PER_MS) {
             LOG.warn("a connection to node {} has passed nothing for {} ms, and is replaced", toNode, silentMs);
             gaveUp = true;
-            // Past TLS, whose farewell would wait behind all that is stuck.
-            var _ = channel.pipeline().firstContext().close();
+            Dialer.abort(channel);
         }
     }
 
     /** It is the greeting again. Every release refuses that at once, and a refusal is all the answer that is needed. */
     private void probe() {
-        probes.add(unprobedBytes);
+        probedNs = nowNs();
+        probes.add(new Probe(probedNs, unprobedBytes));
         unprobedBytes = 0;
         sendProbe.run();
+    }
+
+    private long nowNs() {
+        return channel.eventLoop().ticker().nanoTime();
     }
 }

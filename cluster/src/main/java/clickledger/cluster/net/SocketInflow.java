@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class SocketInflow extends ChannelInboundHandlerAdapter implements Inflow 
     /** Counted in ticks, so that a pause of this process ends nothing. */
     private long silentMs;
 
+    /** For the piece that is wanted. */
+    private final AtomicLong waitMs = new AtomicLong();
+
     /** @param onClosed runs once the buffer is free */
     SocketInflow(
             EventLoop loop,
@@ -62,6 +66,10 @@ final class SocketInflow extends ChannelInboundHandlerAdapter implements Inflow 
 
     int node() {
         return node;
+    }
+
+    long waitMs() {
+        return waitMs.get();
     }
 
     @Override
@@ -158,6 +166,7 @@ final class SocketInflow extends ChannelInboundHandlerAdapter implements Inflow 
         }
         if (!piece.hasRemaining()) {
             wanted = null;
+            waitMs.set(0);
             asked.complete(piece.flip());
         } else if (end != null) {
             wanted = null;
@@ -168,7 +177,9 @@ final class SocketInflow extends ChannelInboundHandlerAdapter implements Inflow 
     }
 
     private void tick() {
-        silentMs += wanted == null ? 0 : TICK_MS;
+        long waitedMs = wanted == null ? 0 : TICK_MS;
+        silentMs += waitedMs;
+        waitMs.addAndGet(waitedMs);
         if (silentMs > patienceMs) {
             end(Refusal.Code.UNKNOWN, "has passed nothing for " + patienceMs + " ms");
         }
@@ -179,8 +190,7 @@ final class SocketInflow extends ChannelInboundHandlerAdapter implements Inflow 
             end = new Refusal(code, "the stream from node " + node + " " + what);
         }
         if (channel != null && channel.isOpen()) {
-            // Past TLS, whose farewell might have to wait.
-            var _ = channel.pipeline().firstContext().close();
+            Dialer.abort(channel);
         }
         advance();
     }

@@ -66,6 +66,15 @@ final class Streams {
         inflows.stream().filter(inflow -> inflow.node() == node).forEach(inflow -> inflow.breakOff("was reset"));
     }
 
+    /** The longest that a stream from the node has waited for its present piece. */
+    synchronized long waitMs(int node) {
+        long longestMs = 0;
+        for (SocketInflow inflow : inflows) {
+            longestMs = Math.max(longestMs, inflow.node() == node ? inflow.waitMs() : 0);
+        }
+        return longestMs;
+    }
+
     /** Gives the connection over to the file. Call it on the connection's loop. The receiver closes it, once it has read all. */
     void send(Channel channel, Path file) {
         if (!channel.isActive() || !outflows.tryAcquire()) {

@@ -8,9 +8,11 @@ import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.members.RosterCopy;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Router;
 import clickledger.cluster.net.Transport;
+import clickledger.cluster.net.Wiring;
 import clickledger.cluster.time.ClockFile;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.replica.Done;
@@ -29,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The parts of a node that keep its replicas and reach the others', wired alike on a real machine and a simulated one. */
-public record Replication(Peers peers, Router router, RaftHost host) {
+public record Replication(Peers peers, Router router, Detours detours, RaftHost host) {
     private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
     /** The replicas serve when they have caught up. {@code factories} is asked at each start of one. */
@@ -38,6 +40,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             Machine machine,
             RosterCopy roster,
             Transport toAnyNode,
+            Wiring wiring,
             @Nullable OffloadTier offload,
             Function<ShardId, Replica.Factory> factories)
             throws IOException {
@@ -57,6 +60,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
                                 .isEmpty()));
         Peers peers = new Peers(transport, roster.directory(), clock, machine);
         Router router = new Router(transport, peers, machine.loop());
+        Detours detours = new Detours(transport, wiring, peers, machine.loop());
         voters.set(router::votingNodes);
         roster.spread(transport);
         RaftHost host =
@@ -66,7 +70,7 @@ public record Replication(Peers peers, Router router, RaftHost host) {
             offload.follow(router, machine.loop());
         }
         restoredThroughMs(config).ifPresent(_ -> new GapWatch(clock, router, machine.loop()).ask());
-        Replication replication = new Replication(peers, router, host);
+        Replication replication = new Replication(peers, router, detours, host);
         Futures.orLog(roster.directory()
                 .shutOut()
                 .thenComposeAsync(replication::shutOut, machine.loop())

@@ -229,9 +229,11 @@ class LinkTest {
         return new Link(
                 machine.peerThreads().next(),
                 new Directory(1, 0, members).hello("test", 2),
-                () -> CompletableFuture.completedFuture((InetSocketAddress) proxy.getLocalSocketAddress()),
-                null,
-                new DefaultChannelGroup(machine.peerThreads().next()),
+                () -> CompletableFuture.completedFuture(new Dialer(
+                        (InetSocketAddress) proxy.getLocalSocketAddress(),
+                        List.of(),
+                        null,
+                        new DefaultChannelGroup(machine.peerThreads().next()))),
                 decoders);
     }
 

@@ -14,6 +14,9 @@ public enum FormatGate {
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
     TICKETS(5),
 
+    /** Traffic goes round a bad link, through a third node. Until then it waits for the link. */
+    DETOURS(5),
+
     /** A large file is copied as a stream, on a connection of its own. Until then it comes in chunks. */
     STREAMED_FILES(5);
 

@@ -162,6 +162,7 @@ public final class Node implements AutoCloseable {
                 machine,
                 roster,
                 transport,
+                transport,
                 offload,
                 shard -> environment.replicas().apply(config, shard));
         started.push(() -> replication.stop().get(STOP_MS, TimeUnit.MILLISECONDS));

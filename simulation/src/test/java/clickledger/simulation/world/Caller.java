@@ -77,8 +77,7 @@ final class Caller implements Shards {
             BiFunction<Program, Request<?>, CompletableFuture<?>> handler) {
         return world.network()
                 .call(
-                        Network.OUTSIDE,
-                        node,
+                        Network.Path.direct(Network.OUTSIDE, node),
                         request,
                         timeoutMs,
                         task -> scheduler.after(0, task),

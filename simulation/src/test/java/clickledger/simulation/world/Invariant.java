@@ -60,6 +60,12 @@ public enum Invariant {
     /** Where little else is wrong, a failover, the spread of a roster, a repair and a founding each end within their bound. */
     RECOVERY_IS_PROMPT,
 
+    /**
+     * While some majority of each shard is connected, and every node reaches the rest through at most one other, clicks are confirmed and
+     * watermarks move. The routes come to rest, and return once their links have healed.
+     */
+    BAD_LINKS_ARE_GONE_ROUND,
+
     /** Once the faults have healed, the status of every node finds no problem. */
     HEALED_IS_HEALTHY,
 

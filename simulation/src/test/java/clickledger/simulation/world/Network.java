@@ -2,10 +2,12 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.host.NumberList;
 import clickledger.cluster.net.Frame;
+import clickledger.cluster.net.Wiring;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,17 +22,39 @@ public final class Network {
 
     private record Link(int from, int to) {}
 
+    /** The way of a message. {@code relay} runs a task on the node that it passes through, if that runs. */
+    record Path(int from, int via, int to, Executor relay) {
+        static Path direct(int from, int to) {
+            return new Path(from, Wiring.DIRECT, to, Runnable::run);
+        }
+
+        Path back() {
+            return new Path(to, via, from, relay);
+        }
+
+        private List<Link> hops() {
+            return via == Wiring.DIRECT ? List.of(ends()) : List.of(new Link(from, via), new Link(via, to));
+        }
+
+        private Link ends() {
+            return new Link(from, to);
+        }
+    }
+
     private record Impairment(int delayMs, double lossShare) {}
 
     private static final int RESEND_MS = 200;
     private static final int USUAL_DELAY_MS = 4;
     private static final int LONGEST_DELAY_MS = 4000;
+    private static final int STARVED_MS = 4000;
 
     /** TCP loses a message only with its connection, and the transport fails the calls of one that goes silent. */
     private static final int SILENCE_MS = 20_000;
 
     private final Scheduler scheduler;
     private final Set<Link> cut = new HashSet<>();
+    private final Set<Link> cutLinks = new HashSet<>();
+    private final Set<Link> starvedLinks = new HashSet<>();
     private final Set<Integer> withoutBulk = new HashSet<>();
     private final Set<Link> withoutData = new HashSet<>();
     private final Map<Integer, Impairment> impairments = new HashMap<>();
@@ -61,9 +85,22 @@ public final class Network {
         impairments.put(node, new Impairment(delayMs, lossShare));
     }
 
+    /** Nothing gets through by any route. */
     public void cut(int from, int to) {
         scheduler.trace(() -> "nothing gets from node " + from + " to node " + to);
         cut.add(new Link(from, to));
+    }
+
+    /** Only the link is cut, so a third node may still carry the traffic. */
+    public void cutLink(int from, int to) {
+        scheduler.trace(() -> "the link from node " + from + " to node " + to + " is cut");
+        cutLinks.add(new Link(from, to));
+    }
+
+    /** As on a link that is lossy or too thin, data waits in a long queue, which heartbeats and votes pass. */
+    public void starveLink(int from, int to) {
+        scheduler.trace(() -> "the link from node " + from + " to node " + to + " is starved");
+        starvedLinks.add(new Link(from, to));
     }
 
     /** Heartbeats and votes still pass, but no new connection on the data lane does any better. */
@@ -79,10 +116,12 @@ public final class Network {
 
     public void heal() {
         scheduler.trace(() -> "the network heals");
-        if (!cut.isEmpty() || !withoutData.isEmpty()) {
-            troubledUntil(0);
+        if (isBroken()) {
+            troubledUntil(starvedLinks.isEmpty() ? 0 : STARVED_MS);
         }
         cut.clear();
+        cutLinks.clear();
+        starvedLinks.clear();
         withoutData.clear();
         withoutBulk.clear();
     }
@@ -101,15 +140,31 @@ public final class Network {
         return !withoutData.isEmpty() && withoutData.contains(new Link(from, to));
     }
 
+    /** Whether a request on that lane, or its answer, would be lost or wait in a queue. */
+    boolean holdsUp(Path path, Request.Lane lane) {
+        return isBroken()
+                && (isBlocked(path, lane)
+                        || Stream.of(path, path.back())
+                                .anyMatch(way -> cut.contains(way.ends())
+                                        || isStarved(way, lane)
+                                        || way.hops().stream().anyMatch(hop -> !passes(hop.from(), hop.to()))));
+    }
+
+    private boolean isBroken() {
+        return !(cut.isEmpty() && withoutData.isEmpty() && cutLinks.isEmpty() && starvedLinks.isEmpty());
+    }
+
     /** For how long it has carried every message promptly. */
     long calmForMs() {
-        return cut.isEmpty() && withoutData.isEmpty() ? untroubledForMs() : 0;
+        return isBroken() ? 0 : untroubledForMs();
     }
 
     /** Likewise, between these two nodes. */
     long calmForMs(int one, int other) {
         return Stream.of(new Link(one, other), new Link(other, one))
-                        .anyMatch(link -> cut.contains(link) || withoutData.contains(link))
+                        .anyMatch(link -> !passes(link.from(), link.to())
+                                || withoutData.contains(link)
+                                || starvedLinks.contains(link))
                 ? 0
                 : untroubledForMs();
     }
@@ -128,27 +183,28 @@ public final class Network {
         return scheduler.nowMs() > heldUntilMs;
     }
 
-    void post(int from, int to, Request<?> request, Function<Request<?>, CompletableFuture<?>> server) {
-        sendRequest(from, to, request, () -> {
-            var _ = server.apply(from == to ? request : copy(request));
+    void post(Path path, Request<?> request, Function<Request<?>, CompletableFuture<?>> server) {
+        sendRequest(path, request, () -> {
+            var _ = server.apply(path.from() == path.to() ? request : copy(request));
         });
     }
 
     <R> CompletableFuture<R> call(
-            int from,
-            int to,
+            Path path,
             Request<R> request,
             long timeoutMs,
             Executor caller,
             Function<Request<?>, CompletableFuture<?>> server) {
+        int from = path.from();
+        int to = path.to();
         CompletableFuture<R> answer = new CompletableFuture<>();
         Runnable serve =
                 () -> server.apply(from == to ? request : copy(request)).handle((value, failure) -> {
                     @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
                     R typed = (R) (failure != null || from == to ? value : copy(value));
-                    send(
-                            to,
-                            from,
+                    carry(
+                            path.back(),
+                            request.lane(),
                             () -> caller.execute(() -> {
                                 if (failure == null) {
                                     answer.complete(typed);
@@ -158,7 +214,7 @@ public final class Network {
                             }));
                     return null;
                 });
-        sendRequest(from, to, request, serve);
+        sendRequest(path, request, serve);
         scheduler.after(Math.min(timeoutMs, SILENCE_MS), () -> {
             if (!answer.isDone()) {
                 if (from == OUTSIDE) {
@@ -171,16 +227,39 @@ public final class Network {
     }
 
     /** A client's repeats are its own retries, so that "certainly not stored" can be checked. */
-    private void sendRequest(int from, int to, Request<?> request, Runnable arrival) {
-        if (isSilent(from, to) && request.lane() == Request.Lane.DATA) {
+    private void sendRequest(Path path, Request<?> request, Runnable arrival) {
+        int from = path.from();
+        int to = path.to();
+        if (isBlocked(path, request.lane())) {
             return;
         }
         if (from != to && withoutBulk.contains(from) && request.lane() == Request.Lane.BULK) {
             return;
         }
-        send(from, to, arrival);
+        carry(path, request.lane(), arrival);
         if (from != OUTSIDE && from != to && diceOf(from, to).chance(trouble)) {
-            scheduler.after(diceOf(from, to).nextInt(LONGEST_DELAY_MS), () -> send(from, to, arrival));
+            scheduler.after(diceOf(from, to).nextInt(LONGEST_DELAY_MS), () -> carry(path, request.lane(), arrival));
+        }
+    }
+
+    private boolean isBlocked(Path path, Request.Lane lane) {
+        return lane == Request.Lane.DATA
+                && !withoutData.isEmpty()
+                && (withoutData.contains(path.ends()) || path.hops().stream().anyMatch(withoutData::contains));
+    }
+
+    private boolean isStarved(Path path, Request.Lane lane) {
+        return !starvedLinks.isEmpty()
+                && (lane == Request.Lane.DATA || lane == Request.Lane.BULK)
+                && path.hops().stream().anyMatch(starvedLinks::contains);
+    }
+
+    private void carry(Path path, Request.Lane lane, Runnable arrival) {
+        Runnable queued = isStarved(path, lane) ? () -> scheduler.after(STARVED_MS, arrival) : arrival;
+        if (path.via() == Wiring.DIRECT) {
+            send(path.from(), path.to(), queued);
+        } else if (!cut.contains(path.ends())) {
+            send(path.from(), path.via(), () -> path.relay().execute(() -> send(path.via(), path.to(), queued)));
         }
     }
 
@@ -203,7 +282,7 @@ public final class Network {
     }
 
     private boolean passes(int from, int to) {
-        return cut.isEmpty() || !cut.contains(new Link(from, to));
+        return !isBroken() || !(cut.contains(new Link(from, to)) || cutLinks.contains(new Link(from, to)));
     }
 
     @SuppressWarnings("unchecked") // It is decoded as its own class.

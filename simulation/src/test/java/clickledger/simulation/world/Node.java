@@ -8,8 +8,10 @@ import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.Shards;
 import clickledger.server.http.NodeServices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -419,6 +421,15 @@ public final class Node {
     public void setDiskDelay(long delayMs) {
         leastDiskDelayMs = delayMs;
         disturb();
+    }
+
+    /** As its gateway has it. */
+    public Shards router() {
+        return program.router();
+    }
+
+    public List<Detours.Detour> detours() {
+        return program.detours();
     }
 
     /** The shards whose leaders it can't reach, though it hears that they go on. */

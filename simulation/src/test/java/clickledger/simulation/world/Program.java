@@ -10,8 +10,10 @@ import clickledger.cluster.machine.ReplicaLoop;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
+import clickledger.cluster.net.Router;
 import clickledger.cluster.node.Replication;
 import clickledger.cluster.offload.OffloadService;
 import clickledger.core.io.DamagedFileException;
@@ -105,6 +107,7 @@ final class Program implements Machine {
                 this,
                 roster,
                 transport,
+                transport.wiring(),
                 offload,
                 shard -> Observer.of(world.replicas(), world.group(shard), this));
         for (World.NodePart part : world.parts()) {
@@ -255,6 +258,14 @@ final class Program implements Machine {
 
     AvoidedNodes avoided() {
         return replication.peers().avoided();
+    }
+
+    Router router() {
+        return replication.router();
+    }
+
+    List<Detours.Detour> detours() {
+        return replication.detours().inUse();
     }
 
     Set<ShardId> cutOffFrom() {

@@ -2,11 +2,13 @@ package clickledger.simulation.world;
 
 import clickledger.cluster.net.Hello;
 import clickledger.cluster.net.Transport;
+import clickledger.cluster.net.Wiring;
 import clickledger.core.replica.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -14,11 +16,17 @@ import java.util.function.Function;
 final class SimulatedTransport implements Transport {
     private final World world;
     private final Program program;
+    private final SimulatedWiring wiring;
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new HashMap<>();
 
     SimulatedTransport(World world, Program program) {
         this.world = world;
         this.program = program;
+        wiring = new SimulatedWiring(world, this);
+    }
+
+    Wiring wiring() {
+        return wiring;
     }
 
     @Override
@@ -28,12 +36,17 @@ final class SimulatedTransport implements Transport {
 
     @Override
     public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMs) {
+        return wiring.onRoute(node, request, call(wiring.use(node, request.lane()), request, timeoutMs));
+    }
+
+    <R> CompletableFuture<R> call(Network.Path path, Request<R> request, long timeoutMs) {
+        int node = path.to();
         program.checkAlive();
         program.node().promises().check(node, request);
         if (!knows(node)) {
             return Caller.absent();
         }
-        return world.network().call(self(), node, request, timeoutMs, program.loop(), deliveryTo(node));
+        return world.network().call(path, request, timeoutMs, program.loop(), deliveryTo(node));
     }
 
     @Override
@@ -41,7 +54,7 @@ final class SimulatedTransport implements Transport {
         program.checkAlive();
         program.node().promises().check(node, request);
         if (knows(node)) {
-            world.network().post(self(), node, request, deliveryTo(node));
+            world.network().post(wiring.use(node, request.lane()), request, deliveryTo(node));
         }
     }
 
@@ -56,6 +69,10 @@ final class SimulatedTransport implements Transport {
     @Override
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
         handlers.put(type, (from, request) -> handler.handle(from, type.cast(request)));
+    }
+
+    Executor loop() {
+        return program.loop();
     }
 
     CompletableFuture<?> dispatch(int from, Request<?> request) {

@@ -214,6 +214,12 @@ public final class Machines implements AutoCloseable {
         Arrays.stream(from).forEach(sender -> Arrays.stream(to).forEach(receiver -> network.cut(sender, receiver)));
     }
 
+    /** Only the link from the one to the other, so a third node may carry their traffic. */
+    public void cutLink(int from, int to) {
+        note("cut the link from " + from + " to", to);
+        network.cutLink(from, to);
+    }
+
     /** Cuts these nodes off from the rest, both ways. Clients still reach them. */
     public void isolate(int... nodes) {
         cut(nodes, allBut(nodes));

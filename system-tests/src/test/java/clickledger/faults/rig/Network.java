@@ -16,15 +16,29 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A proxy before each node's peer port. A cut direction falls silent, as behind a firewall that drops packets, and what
- * was held arrives late when it heals.
+ * was held arrives late when it heals. A tunnel names its first caller, so the relay's proxy puts a mark before it, which the next takes off.
  */
 public final class Network implements AutoCloseable {
     /** A frame has its length, a checksum and a call number before its record's name. */
     private static final int NAME_OFFSET = 16;
 
+    /** The call number of a request for a tunnel. */
+    private static final long TUNNEL = -3;
+
+    /** No frame has this length. The relay's id follows it. */
+    private static final int RELAYED = 0;
+
     private record Direction(int from, int to) {}
 
+    /** Between the nodes that talk, and on the link that this connection crosses. */
+    private record Flow(Direction ends, Direction link) {
+        Flow back() {
+            return new Flow(new Direction(ends.to(), ends.from()), new Direction(link.to(), link.from()));
+        }
+    }
+
     private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
+    private final Set<Direction> cutLinks = ConcurrentHashMap.newKeySet();
     private final Set<ServerSocket> listeners = ConcurrentHashMap.newKeySet();
 
     /** Gives the port that the node's peers must dial. */
@@ -43,7 +57,12 @@ public final class Network implements AutoCloseable {
         cut.add(new Direction(from, to));
     }
 
+    void cutLink(int from, int to) {
+        cutLinks.add(new Direction(from, to));
+    }
+
     void heal() {
+        cutLinks.clear();
         cut.clear();
     }
 
@@ -70,30 +89,52 @@ public final class Network implements AutoCloseable {
         try (caller) {
             DataInputStream in = new DataInputStream(caller.getInputStream());
             int length = in.readInt();
-            byte[] hello =
-                    ByteBuffer.allocate(Integer.BYTES + length).putInt(length).array();
-            in.readFully(hello, Integer.BYTES, length);
+            int relay = length == RELAYED ? in.readInt() : 0;
+            byte[] hello = readBlock(in, relay == 0 ? length : in.readInt());
             byte[] body = Arrays.copyOfRange(hello, NAME_OFFSET + 1 + hello[NAME_OFFSET], hello.length);
             int from = Wire.unpack(body, Hello.class).fromNode();
-            awaitOpen(new Direction(from, node));
+            Flow flow = new Flow(new Direction(from, node), new Direction(relay == 0 ? from : relay, node));
+            awaitOpen(flow);
             try (Socket callee = new Socket(InetAddress.getLoopbackAddress(), peerPort)) {
                 caller.setTcpNoDelay(true);
                 callee.setTcpNoDelay(true);
                 callee.getOutputStream().write(hello);
-                Thread.startVirtualThread(() -> pump(callee, caller, new Direction(node, from)));
-                pump(caller, callee, new Direction(from, node));
+                Thread.startVirtualThread(() -> pump(callee, caller, flow.back()));
+                byte[] first = readBlock(in, in.readInt());
+                awaitOpen(flow);
+                callee.getOutputStream().write(first);
+                if (ByteBuffer.wrap(first).getLong(NAME_OFFSET - Long.BYTES) == TUNNEL) {
+                    // The caller goes on only once the relay passes bytes through.
+                    byte[] next = in.readNBytes(1);
+                    callee.getOutputStream()
+                            .write(ByteBuffer.allocate(2 * Integer.BYTES + next.length)
+                                    .putInt(RELAYED)
+                                    .putInt(node)
+                                    .put(next)
+                                    .array());
+                }
+                pump(caller, callee, flow);
             }
         } catch (IOException _) {
             // One of the two is down, which the other learns from its closed connection.
         }
     }
 
-    private void pump(Socket source, Socket sink, Direction direction) {
+    /** The length of a payload is negated. */
+    private static byte[] readBlock(DataInputStream in, int length) throws IOException {
+        byte[] block = ByteBuffer.allocate(Integer.BYTES + Math.abs(length))
+                .putInt(length)
+                .array();
+        in.readFully(block, Integer.BYTES, Math.abs(length));
+        return block;
+    }
+
+    private void pump(Socket source, Socket sink, Flow flow) {
         byte[] buffer = new byte[32 << 10];
         try (sink) {
             while (true) {
                 int read = source.getInputStream().read(buffer);
-                awaitOpen(direction);
+                awaitOpen(flow);
                 if (read < 0) {
                     return;
                 }
@@ -104,8 +145,8 @@ public final class Network implements AutoCloseable {
         }
     }
 
-    private void awaitOpen(Direction direction) {
-        while (cut.contains(direction)) {
+    private void awaitOpen(Flow flow) {
+        while (cut.contains(flow.ends()) || cut.contains(flow.link()) || cutLinks.contains(flow.link())) {
             Patience.hold(20);
         }
     }

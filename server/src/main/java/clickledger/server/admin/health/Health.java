@@ -3,6 +3,7 @@ package clickledger.server.admin.health;
 import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.ledger.CountReads;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public record Health(
         @Nullable String survives,
         @Nullable String growth,
         List<NodeHealth> nodes,
+        List<BadLink> badLinks,
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
         List<HotAd> hotAds,
@@ -50,6 +53,9 @@ public record Health(
 
     /** A kind of state that a replica has found wrong and put right within the last week, and how often it ever has. */
     record Mend(String shard, int node, String kind, long count, Instant lastAt, String lastDetail) {}
+
+    /** The link by which one node calls another, and the node that carries its traffic meanwhile. */
+    record BadLink(int from, int to, int via, Detours.Cause cause) {}
 
     record NodeHealth(
             int id,
@@ -181,6 +187,7 @@ public record Health(
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),
+                badLinks(survey.details()),
                 survey.progress().shardMap().clickShards().stream()
                         .map(shard -> clickShard(shard, survey))
                         .toList(),
@@ -228,6 +235,14 @@ public record Health(
                 view.leader(),
                 Duties.of(view),
                 status == null ? null : LedgerFigures.of(status, progress.nowMs()));
+    }
+
+    private static List<BadLink> badLinks(Survey.Details details) {
+        return new TreeMap<>(details.detours())
+                .entrySet().stream()
+                        .flatMap(node -> node.getValue().detours().stream()
+                                .map(detour -> new BadLink(node.getKey(), detour.to(), detour.via(), detour.cause())))
+                        .toList();
     }
 
     private static List<Mend> mends(Survey.Details details, Instant since) {

@@ -6,12 +6,14 @@ import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.offload.OffloadService;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.ReadClickStatus;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.model.Birth;
 import clickledger.core.model.ClusterSpec;
@@ -70,7 +72,8 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, CertificateWatch.Report> certificates,
             Map<Integer, Doubts.Report> doubts,
             Map<Integer, ContinuousBackup.Report> backups,
-            Map<Integer, OffloadService.Report> offloads) {
+            Map<Integer, OffloadService.Report> offloads,
+            Map<Integer, Detours.Report> detours) {
 
         /** How many each shard ought to have. */
         @Nullable
@@ -126,8 +129,19 @@ public record Survey(Progress progress, Details details) {
         var setAside = fromNodes(node, ids, new SetAside.Read());
         var backups = fromNodes(node, ids, new ContinuousBackup.Read());
         var offloads = fromNodes(node, ids, new OffloadService.Read());
+        var detours = fromNodes(node, node.allows(FormatGate.DETOURS) ? ids : List.of(), new Detours.Read());
         return CompletableFuture.allOf(
-                        offloads, backups, doubts, setAside, roster, clicks, hosts, gateways, certificates, sideDisks)
+                        detours,
+                        offloads,
+                        backups,
+                        doubts,
+                        setAside,
+                        roster,
+                        clicks,
+                        hosts,
+                        gateways,
+                        certificates,
+                        sideDisks)
                 .thenApply(_ -> new Details(
                         roster.join().orElse(null),
                         fenced.join(),
@@ -139,7 +153,8 @@ public record Survey(Progress progress, Details details) {
                         certificates.join(),
                         doubts.join(),
                         backups.join(),
-                        offloads.join()));
+                        offloads.join(),
+                        detours.join()));
     }
 
     private static CompletableFuture<List<Birth>> birthsBeyond(NodeServices node, ShardMap map) {

@@ -2,10 +2,12 @@ package clickledger.server.admin.metrics;
 
 import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.backup.ContinuousBackup;
+import clickledger.cluster.config.Member;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.DutyCounts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.offload.OffloadService;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a node reports of its peers and its own replicas. Only its leader reports a ledger shard, and only the control
@@ -88,6 +92,9 @@ final class ClusterMetrics {
         asked.add(node.shards()
                 .callNode(node.self(), new OffloadService.Read(), TIMEOUT_MS)
                 .thenAccept(metrics::offload));
+        asked.add(node.shards()
+                .callNode(node.self(), new Detours.Read(), TIMEOUT_MS)
+                .thenAccept(report -> metrics.links(nodes, report)));
         node.shardMap().allShards().forEach(shard -> metrics.group(shard, ShardView.of(shard, nodes)));
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> metrics.samples);
@@ -113,6 +120,28 @@ final class ClusterMetrics {
                     peer.add("kind", kind.name().toLowerCase(Locale.ROOT)),
                     flag(view.avoided() != null && view.avoided().kind() == kind));
         }
+    }
+
+    private void links(List<Peers.NodeView> nodes, Detours.Report report) {
+        List<Member> members = nodes.stream().map(Peers.NodeView::member).toList();
+        for (Member self :
+                members.stream().filter(any -> any.id() == node.self()).toList()) {
+            for (Member peer : members) {
+                samples.gauge(
+                        "link_detoured",
+                        "Whether this node reaches that one through a third, because their link is cut, lossy or too thin.",
+                        Labels.of("to", Integer.toString(peer.id()), "link", linkBetween(self, peer)),
+                        flag(report.detours().stream().anyMatch(detour -> detour.to() == peer.id())));
+            }
+        }
+    }
+
+    /** The same at both ends, and for all links between two zones, so that a cut cable raises one alert. */
+    private static String linkBetween(Member one, Member other) {
+        return Stream.of(one, other)
+                .map(end -> one.zone().equals(other.zone()) ? Member.ownZone(end.id()) : end.zone())
+                .sorted()
+                .collect(Collectors.joining(" and "));
     }
 
     private void host(HostReport host) {

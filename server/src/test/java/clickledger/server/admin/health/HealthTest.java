@@ -8,6 +8,7 @@ import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.members.Roster;
+import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers.NodeView;
 import clickledger.cluster.net.Peers.State;
 import clickledger.cluster.net.ReplicaReport;
@@ -41,6 +42,7 @@ class HealthTest {
     private final List<NodeView> nodes = new ArrayList<>();
     private final Map<ShardId, ClickShardStatus> clicks = new HashMap<>();
     private final Map<ShardId, CountReads.Status> ledgers = new HashMap<>();
+    private final Map<Integer, Detours.Report> detours = new HashMap<>();
     private final Map<Integer, HostReport> hosts = new HashMap<>();
     private final Map<Integer, GatewayReport> gateways = new HashMap<>();
     private final Map<Integer, SideDisks.Report> sideDisks = new HashMap<>();
@@ -92,7 +94,8 @@ class HealthTest {
                                 Map.of(),
                                 doubts,
                                 Map.of(),
-                                Map.of())),
+                                Map.of(),
+                                detours)),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }
@@ -104,6 +107,14 @@ class HealthTest {
                 .toList();
         assertThat(health().healthy()).isEqualTo(problems.isEmpty());
         return problems;
+    }
+
+    @Test
+    void aBadLinkIsNamedAndNoNodeIsBlamed() {
+        detours.put(2, new Detours.Report(List.of(new Detours.Detour(1, 3, Detours.Cause.SLOW))));
+
+        assertThat(health().badLinks()).containsExactly(new Health.BadLink(2, 1, 3, Detours.Cause.SLOW));
+        assertThat(problems()).isEmpty();
     }
 
     @Test
