@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,13 +111,13 @@ final class VoidLookups {
      */
     CompletableFuture<Search> begin(List<Verdict> verdicts, Predicate<Verdict> isRepeat) {
         long nowMs = stampMs.getAsLong();
-        Supplier<Map<String, FiledClick>> reads = ids.readAhead(verdicts.stream()
+        IdIndex.ClickReads reads = ids.readAhead(verdicts.stream()
                 .filter(verdict -> isRecentVoid(verdict, nowMs))
                 .map(Verdict::clickId)
                 .toList());
-        CompletableFuture<Map<String, FiledClick>> read = reads == null
-                ? CompletableFuture.completedFuture(Map.of())
-                : readTurns.run(verdicts.getFirst().author(), () -> loop.blocking(reads::get));
+        CompletableFuture<Map<String, FiledClick>> read = reads.needFiles()
+                ? readTurns.run(verdicts.getFirst().author(), () -> loop.blocking(reads::make))
+                : CompletableFuture.completedFuture(reads.make());
         return read.thenCompose(filed -> {
             Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
             begun.questions.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));

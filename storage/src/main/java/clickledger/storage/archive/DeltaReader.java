@@ -93,7 +93,15 @@ final class DeltaReader {
     private long sumOfNext(int values) {
         long sum = 0;
         long bit = nextBit;
-        for (int i = 0; i < values; i++, bit += width) {
+        int left = values;
+        if (2 * width <= BitPacking.WORD_BITS) {
+            long mask = (1L << width) - 1;
+            for (; left >= 2; left -= 2, bit += 2L * width) {
+                long pair = (long) BitPacking.WORDS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+                sum += (pair & mask) + (pair >>> width & mask);
+            }
+        }
+        for (; left > 0; left--, bit += width) {
             sum += BitPacking.valueAt(bytes, bit, width);
         }
         nextBit = bit;

@@ -74,7 +74,7 @@ final class FileSearch implements Runnable {
             return;
         }
         long hash = ids.hashes()[read.place];
-        for (Match match : read.segment.residentLocator().latest(hash)) {
+        for (Match match : read.segment.latest(hash)) {
             ArchivedRows.Reader rows = readerOf(read.segment);
             long position = read.segment.info().firstPosition() + match.row();
             if (rows.idAt(position).equals(ClickIds.unpack(ids.bytes(), ids.offsets()[read.place]))) {

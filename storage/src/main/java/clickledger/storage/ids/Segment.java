@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.DecidedSegment;
-import clickledger.core.clicks.ids.Decision;
-import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
@@ -34,6 +32,9 @@ final class Segment implements RawSegment, DecidedSegment {
 
     /** Opened when it is first needed, and closed when the segment leaves the horizon. */
     private volatile @Nullable LocatorFile openLocator;
+
+    /** Set by {@link BusyLocators}. The next reader then loads the entries. */
+    private volatile boolean isBusy;
 
     Segment(FileStore store, ArchivedRows archive, SegmentBuffer buffer) {
         this.store = store;
@@ -78,22 +79,6 @@ final class Segment implements RawSegment, DecidedSegment {
     @Nullable
     SegmentBuffer buffer() {
         return buffer;
-    }
-
-    /** What the files say of the id, if it has a valid attempt here. {@code kept} are all segments up to this one. */
-    @Nullable
-    FiledClick filedClick(long hash, String clickId, List<Segment> kept) {
-        for (Match match : residentLocator().latest(hash)) {
-            ArchivedRows.Reader reader = archived();
-            long position = info.firstPosition() + match.row();
-            if (reader.idAt(position).equals(clickId)) {
-                KnownClick click = match.decision() == Decision.CLICK
-                        ? reader.clickAt(position)
-                        : Segments.clickOf(kept, info.number(), hash, clickId);
-                return new FiledClick(info.number(), reader.stampAt(position), click);
-            }
-        }
-        return null;
     }
 
     Attempt attemptAt(int row) {
@@ -230,6 +215,26 @@ final class Segment implements RawSegment, DecidedSegment {
         openLocator = null;
     }
 
+    void holdLocator(boolean isHeld) {
+        isBusy = isHeld;
+        LocatorFile open = openLocator;
+        if (!isHeld && open != null) {
+            open.dropEntries();
+        }
+    }
+
+    /** As {@link LocatorFile#latest}. */
+    List<Match> latest(long hash) {
+        LocatorFile locator = residentLocator();
+        if (isBusy) {
+            locator.holdEntries();
+            if (!isBusy) {
+                locator.dropEntries();
+            }
+        }
+        return locator.latest(hash);
+    }
+
     ArchivedRows.Reader archived() {
         return archive.open(info.number());
     }
@@ -245,7 +250,7 @@ final class Segment implements RawSegment, DecidedSegment {
     }
 
     /** With its directory in memory. */
-    LocatorFile residentLocator() {
+    private LocatorFile residentLocator() {
         LocatorFile open = openLocator;
         if (open == null || !open.ref().equals(locatorRef)) {
             open = new LocatorFile(new CheckedFile(store, writeLocator()), true);

@@ -3,7 +3,6 @@ package clickledger.storage.ids;
 import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.DecidedSegment;
-import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
@@ -20,8 +19,8 @@ import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.StateDigest;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -66,6 +65,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private final ArchivedRows archive;
     private final Segments segments;
     private final FingerprintTable table;
+    private final BusyLocators busyLocators;
     private final IdFinder finder;
     private final EntryLookup lookup;
     private final OldIdFilters filters;
@@ -102,7 +102,8 @@ public final class SegmentedIdIndex implements IdIndex {
         table = warmed != null
                 ? warmed
                 : new FingerprintTable(segments.live(), files, settings.tableBudgetBytes(), settings.shape());
-        finder = new IdFinder(segments, table);
+        busyLocators = new BusyLocators(() -> bufferBudgetBytes.getAsLong() / 4);
+        finder = new IdFinder(segments, table, busyLocators);
         lookup = new EntryLookup(hash, segments, finder);
         filters = new OldIdFilters(() -> bufferBudgetBytes.getAsLong() / 4);
         lastBackfillMs = state.segments().stream()
@@ -244,13 +245,10 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public @Nullable Supplier<Map<String, FiledClick>> readAhead(List<String> clickIds) {
-        ReadAhead reads = new ReadAhead(segments.rolled());
-        for (String clickId : clickIds) {
-            long idHash = hash.of(ClickIds.pack(clickId), 0);
-            finder.forEachFiledCandidate(idHash, segment -> reads.add(clickId, idHash, segment));
-        }
-        return reads.isEmpty() ? null : reads;
+    public ClickReads readAhead(List<String> clickIds) {
+        long[] hashes = new long[clickIds.size()];
+        Arrays.setAll(hashes, place -> hash.of(ClickIds.pack(clickIds.get(place)), 0));
+        return finder.readAhead(clickIds, hashes);
     }
 
     @Override
@@ -314,6 +312,7 @@ public final class SegmentedIdIndex implements IdIndex {
     public void expire(long stampMs) {
         segments.expire(stampMs);
         filters.expire(stampMs);
+        busyLocators.advanceTo(stampMs);
     }
 
     @Override

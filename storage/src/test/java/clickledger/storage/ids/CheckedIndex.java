@@ -28,7 +28,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Drives an index beside a model made of hash maps, and fails at the first answer that differs. */
@@ -181,10 +180,7 @@ final class CheckedIndex implements AutoCloseable {
     void checkFind(String id) {
         checkClick(id, index.find(id, nowMs));
         checkClick(id, index.lookUp(new AttemptRows(new byte[0]), nowMs).clickOf(id, filed.get(id)));
-        Supplier<Map<String, FiledClick>> reads = index.readAhead(List.of(id));
-        if (reads != null) {
-            filed.putAll(reads.get());
-        }
+        filed.putAll(index.readAhead(List.of(id)).make());
     }
 
     void checkAllIds() {

@@ -105,6 +105,15 @@ public interface IdIndex extends AutoCloseable {
         KnownClick clickOf(String clickId, @Nullable FiledClick filed);
     }
 
+    /** What can be found out about some ids' clicks before they are looked up. */
+    interface ClickReads {
+        /** If so, they are to be made off the loop. */
+        boolean needFiles();
+
+        /** For {@link Lookup#clickOf}. */
+        Map<String, FiledClick> make();
+    }
+
     IdTable table();
 
     /** The position that the next attempt or verdict gets. */
@@ -137,9 +146,7 @@ public interface IdIndex extends AutoCloseable {
      */
     void appendAttempts(AttemptRows attempts, long stampMs, Repeats repeats, BiConsumer<AttemptColumns, int[]> parsed);
 
-    /** The reads of files that finding these ids would take, to be run off the loop. Null if there are none. */
-    @Nullable
-    Supplier<Map<String, FiledClick>> readAhead(List<String> clickIds);
+    ClickReads readAhead(List<String> clickIds);
 
     void appendVerdict(Verdict verdict, long stampMs);
 
