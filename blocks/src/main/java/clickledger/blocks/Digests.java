@@ -2,8 +2,6 @@ package clickledger.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
-
 /**
  * The digests of values, whose sums tie rows in any encoding to what was sent. They guard against bugs and flipped bits, not against an
  * adversary. docs/internals/archive.md specifies them, and they never change.
@@ -61,6 +59,10 @@ public final class Digests {
         if (end >= Long.BYTES) {
             return (long) AttemptBlock.WORDS.get(bytes, end - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * (end - at));
         }
-        return (long) AttemptBlock.WORDS.get(Arrays.copyOf(Arrays.copyOfRange(bytes, at, end), Long.BYTES), 0);
+        long word = 0;
+        for (int i = end - 1; i >= at; i--) {
+            word = word << Byte.SIZE | (bytes[i] & 0xFF);
+        }
+        return word;
     }
 }

@@ -136,10 +136,19 @@ public final class Values {
         if (characters > maxCharacters) {
             throw Problem.invalid(field + " has " + characters + " characters; the limit is " + maxCharacters);
         }
-        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+        if (hasLoneSurrogate(text)) {
             throw Problem.invalid(field + " is not valid Unicode: it has half of a surrogate pair");
         }
         return text;
+    }
+
+    private static boolean hasLoneSurrogate(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at)) && Character.isBmpCodePoint(text.codePointAt(at++))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The day number of a period's name. */

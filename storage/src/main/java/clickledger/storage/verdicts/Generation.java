@@ -5,9 +5,10 @@ import clickledger.blocks.ByteWriter;
 import clickledger.blocks.ClickIds;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Generation {
     private long oldestMs;
     private long newestMs;
     private long bytes;
+    private boolean hasSharedHashes;
     private volatile boolean isCompared = true;
 
     Generation(long number, Hasher64 hasher) {
@@ -62,7 +64,9 @@ final class Generation {
             oldestMs = stampMs;
         }
         newestMs = stampMs;
-        int replaced = offsets.put(keyOf(hash, packedId), packed.size());
+        long key = keyOf(hash, packedId);
+        hasSharedHashes |= key != hash;
+        int replaced = offsets.put(key, packed.size());
         Item.write(packedId, waitingSinceMs, value, packed);
         bytes += value.length
                 + (replaced == ABSENT ? ITEM_OVERHEAD_BYTES : -itemAt(replaced).value().length);
@@ -82,16 +86,27 @@ final class Generation {
 
     /** In the order of a run. Only once nothing more is put; it doesn't keep readers waiting. */
     List<Item> sorted() {
-        List<Item> items = new ArrayList<>(offsets.size());
-        long[] keys = offsets.keySet().toLongArray();
-        Arrays.setAll(keys, i -> keys[i] ^ Long.MIN_VALUE);
-        LongArrays.radixSort(keys);
-        for (long key : keys) {
-            items.add(itemAt(offsets.get(key ^ Long.MIN_VALUE)));
+        long[] hashes = new long[offsets.size()];
+        long[] starts = new long[hashes.length];
+        int count = 0;
+        for (Long2IntMap.Entry entry : Long2IntMaps.fastIterable(offsets)) {
+            hashes[count] = entry.getLongKey() ^ Long.MIN_VALUE;
+            starts[count++] = entry.getIntValue();
         }
-        // Only ids that share a hash can be out of order, so this takes one pass.
-        items.sort(Item.ORDER);
-        return items;
+        LongArrays.radixSort(hashes, starts);
+        // Each is read as it is written, so it is fetched from memory once.
+        List<Item> items = new AbstractList<>() {
+            @Override
+            public Item get(int index) {
+                return itemAt((int) starts[index]);
+            }
+
+            @Override
+            public int size() {
+                return starts.length;
+            }
+        };
+        return hasSharedHashes ? items.stream().sorted(Item.ORDER).toList() : items;
     }
 
     private long keyOf(long hash, byte[] packedId) {

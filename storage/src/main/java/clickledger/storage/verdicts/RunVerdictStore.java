@@ -6,6 +6,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Derived;
@@ -16,6 +17,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
@@ -78,6 +80,7 @@ public final class RunVerdictStore implements VerdictStore {
     private final Hasher64 hasher;
     private final UnaryOperator<byte[]> migrate;
     private final WaitingIds waiting = new WaitingIds();
+    private final int[] fingerprints = new int[AttemptColumns.CAPACITY];
 
     /** Oldest first. The last is open, and the others are frozen. */
     private final ArrayDeque<Generation> generations = new ArrayDeque<>();
@@ -178,8 +181,19 @@ public final class RunVerdictStore implements VerdictStore {
 
     @Override
     public boolean mayBeWaiting(byte[] packed, int offset) {
-        long hash = hasher.hashBytesToLong(packed, offset, ClickIds.packedLength(packed, offset));
-        return waiting.contains(WaitingIds.fingerprint(hash));
+        return waiting.contains(fingerprintOf(packed, offset));
+    }
+
+    @Override
+    public BitSet mayBeWaiting(AttemptColumns rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            fingerprints[row] = fingerprintOf(rows.array(), rows.start(row));
+        }
+        return waiting.among(fingerprints, rows.size());
+    }
+
+    private int fingerprintOf(byte[] packed, int offset) {
+        return WaitingIds.fingerprint(hasher.hashBytesToLong(packed, offset, ClickIds.packedLength(packed, offset)));
     }
 
     @Override

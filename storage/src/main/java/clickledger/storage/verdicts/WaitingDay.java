@@ -2,6 +2,7 @@ package clickledger.storage.verdicts;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ final class WaitingDay {
 
     /** Also those whose wait has ended since the filter was built. */
     private int filtered;
+
+    /** Written so that the compiler keeps the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     void add(int fingerprint) {
         addToFilter(fingerprint);
@@ -52,6 +57,23 @@ final class WaitingDay {
         return filtered > 0
                 && (~filter[wordOf(fingerprint)] & bitsOf(fingerprint)) == 0
                 && (counts == null || counts.containsKey(fingerprint));
+    }
+
+    /** Sets the places of those that it contains. The first loop only reads the filter, so that its cache misses overlap. */
+    void mark(int[] fingerprints, int count, BitSet places) {
+        if (isEmpty()) {
+            return;
+        }
+        long sum = 0;
+        for (int place = 0; place < count; place++) {
+            sum += filter[wordOf(fingerprints[place])];
+        }
+        touched = sum;
+        for (int place = 0; place < count; place++) {
+            if (contains(fingerprints[place])) {
+                places.set(place);
+            }
+        }
     }
 
     private void buildFilter(int bits, IntSet fingerprints) {

@@ -1,6 +1,7 @@
 package clickledger.storage.verdicts;
 
 import clickledger.core.model.ClickRules;
+import java.util.BitSet;
 
 /**
  * Fingerprints of the ids for which a void began to wait today or yesterday. A restart may count a wait that has ended, which costs a read and nothing else.
@@ -34,6 +35,14 @@ final class WaitingIds {
 
     boolean contains(int fingerprint) {
         return today.contains(fingerprint) || yesterday.contains(fingerprint);
+    }
+
+    /** The places of those that it contains. */
+    BitSet among(int[] fingerprints, int count) {
+        BitSet places = new BitSet();
+        today.mark(fingerprints, count, places);
+        yesterday.mark(fingerprints, count, places);
+        return places;
     }
 
     private void advanceTo(long stampMs) {

@@ -6,7 +6,6 @@ import static clickledger.core.clicks.archive.RowsDigest.weight;
 
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
-import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +28,9 @@ public final class LogDigests {
     private static final long ADVERTISER = code("advertiser_id");
     private static final long PUBLIC_REASON = code("public_reason");
     private static final long RULES_VERSION = code("rules_version");
+
+    private static final long VOID = code("void");
+    private static final long RETRACT = code("retract");
 
     private final NavigableMap<Long, RowsDigest> rolled = new TreeMap<>();
     private final Set<Long> doubted;
@@ -53,7 +55,7 @@ public final class LogDigests {
         long row = ofValue(STAMP, stampMs)
                 + ofText(VERDICT_ID, verdict.verdictId())
                 + ofText(CLICK_ID, verdict.clickId())
-                + ofText(ACTION, verdict.action().name().toLowerCase(Locale.ROOT))
+                + ofValue(ACTION, verdict.action() == Verdict.Action.VOID ? VOID : RETRACT)
                 + ofText(REASON, verdict.reason())
                 + ofNumber(EVENT_TIME, verdict.eventTimeMs())
                 + ofText(AUTHOR, verdict.author())

@@ -62,6 +62,18 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
             return earlier == null ? firstMs : Math.max(firstMs, earlier.stampMs());
         }
 
+        private long lastStampMs(long radiusMs) {
+            return Math.min(eventTimeMs + radiusMs + MAX_AGE_MS, lastStampMs);
+        }
+
+        /** A void that has overtaken its click is known to have none on its own day. */
+        private Pass firstPass() {
+            if (earlier != null) {
+                return Pass.ATTEMPTS;
+            }
+            return firstStampMs(0) > lastStampMs(0) ? Pass.FIRST_ATTEMPT : Pass.CLICKS_OF_THE_DAY;
+        }
+
         private boolean isOwner(ClickSpan span) {
             return advertiserId == null || advertiserId == span.click().advertiserId();
         }
@@ -98,23 +110,18 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
     private final class IdSeeker implements IdHistory.Seeker {
         private final List<Target> targets;
         private final Pass pass;
-        private final long fromMs;
-        private final long toMs;
+        private long fromMs = Long.MAX_VALUE;
+        private long toMs = Long.MIN_VALUE;
         private final List<ClickSpan> spans = new ArrayList<>();
         private boolean hasAttempt;
 
         IdSeeker(List<Target> targets, Pass pass) {
             this.targets = targets;
             this.pass = pass;
-            long radiusMs = pass.radiusMs;
-            fromMs = targets.stream()
-                    .mapToLong(target -> target.firstStampMs(radiusMs))
-                    .min()
-                    .orElseThrow();
-            toMs = targets.stream()
-                    .mapToLong(target -> Math.min(target.eventTimeMs + radiusMs + MAX_AGE_MS, target.lastStampMs))
-                    .max()
-                    .orElseThrow();
+            for (Target target : targets) {
+                fromMs = Math.min(fromMs, target.firstStampMs(pass.radiusMs));
+                toMs = Math.max(toMs, target.lastStampMs(pass.radiusMs));
+            }
         }
 
         @Override
@@ -165,7 +172,7 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
                 case CLICKS_OF_THE_DAY -> isSettled(target) ? null : Pass.FIRST_ATTEMPT;
                 // They stay together, since a narrower range would have another first attempt.
                 case FIRST_ATTEMPT ->
-                    targets.stream().anyMatch(this::ownsOne) ? Pass.ATTEMPTS : hasAttempt ? Pass.CLICKS : null;
+                    !hasAttempt ? null : targets.stream().anyMatch(this::ownsOne) ? Pass.ATTEMPTS : Pass.CLICKS;
                 case CLICKS -> ownsOne(target) ? Pass.ATTEMPTS : null;
                 case ATTEMPTS -> null;
             };
@@ -205,8 +212,7 @@ public final class NearClicks implements SteppedSearch<NearClicks.Target, List<C
         this.untilMs = untilMs;
         this.endPosition = endPosition;
         for (Target target : new LinkedHashSet<>(targets)) {
-            Pass first = target.earlier == null ? Pass.CLICKS_OF_THE_DAY : Pass.ATTEMPTS;
-            open.computeIfAbsent(first, _ -> new ArrayList<>()).add(target);
+            open.computeIfAbsent(target.firstPass(), _ -> new ArrayList<>()).add(target);
         }
     }
 

@@ -29,19 +29,24 @@ public final class VerdictHistory {
     private static final int MAX_IDLE_KEYS = 4;
 
     /** All that wait, and a few others. The rest are {@link #shedKeys shed}. */
-    final Map<UUID, VerdictKey> keys = new LinkedHashMap<>();
+    final Map<UUID, VerdictKey> keys = LinkedHashMap.newLinkedHashMap(1);
 
     /** How many voids stand on each void click. A void too old to be retracted still counts, though its key moved on. */
-    public final Map<Charge, Long> standing = new LinkedHashMap<>();
+    public final Map<Charge, Long> standing = LinkedHashMap.newLinkedHashMap(1);
 
     /** The first verdicts, for the click's story. */
-    public final List<ToldVerdict> told = new ArrayList<>();
+    public final List<ToldVerdict> told = new ArrayList<>(1);
 
     /** When a key was last shed. */
     long shedMs = VerdictKey.NEVER;
 
     public VerdictKey key(UUID id) {
         return keys.computeIfAbsent(id, _ -> new VerdictKey());
+    }
+
+    /** Neither here nor shed, as for nearly every id that a void names. */
+    boolean hasNoKey() {
+        return keys.isEmpty() && shedMs == VerdictKey.NEVER;
     }
 
     ItemStatus add(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {

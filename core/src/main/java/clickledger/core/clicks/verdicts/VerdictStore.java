@@ -2,10 +2,12 @@ package clickledger.core.clicks.verdicts;
 
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.StateDigest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +91,9 @@ public interface VerdictStore {
 
     /** False only if no void waits for the packed id at {@code offset}. It reads no file. */
     boolean mayBeWaiting(byte[] packed, int offset);
+
+    /** The same for each of these rows. Their reads of memory overlap, so many waiting voids cost a click little more than few. */
+    BitSet mayBeWaiting(AttemptColumns rows);
 
     /** Whether the id's value may have been put at or after this stamp. It reads no older file. */
     boolean mayBePutSince(String clickId, long stampMs);

@@ -94,6 +94,9 @@ public final class Verdicts {
 
         /** The same, for so long from now. */
         public boolean holdsKeyFor(Verdict verdict, long durationMs) {
+            if (history().hasNoKey()) {
+                return false;
+            }
             VerdictKey key = keyOf(verdict);
             return key.holdsVoidAt(stampMs + durationMs) || key.holdsRetractionAt(stampMs + durationMs);
         }
@@ -155,9 +158,9 @@ public final class Verdicts {
             if (copy == null) {
                 VerdictHistory loaded = load(clickId, stampMs);
                 copy = loaded;
-                waitingVoids = loaded.keys.values().stream()
-                        .filter(key -> loaded.waitsHere(key, stampMs))
-                        .count();
+                for (VerdictKey key : loaded.keys.values()) {
+                    waitingVoids += loaded.waitsHere(key, stampMs) ? 1 : 0;
+                }
             }
             return copy;
         }
@@ -288,8 +291,9 @@ public final class Verdicts {
             Moment first,
             IdIndex ids) {
         if (store.anyWaiting(first.stampMs()) || rows.hasBackfilled()) {
+            BitSet awaited = store.mayBeWaiting(rows);
             for (int row = 0; row < rows.size(); row++) {
-                if (rows.isBackfilled(row) || store.mayBeWaiting(rows.array(), rows.start(row))) {
+                if (rows.isBackfilled(row) || awaited.get(row)) {
                     addAttempt(
                             rows,
                             row,
