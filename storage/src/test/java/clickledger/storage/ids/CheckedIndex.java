@@ -184,6 +184,7 @@ final class CheckedIndex implements AutoCloseable {
     }
 
     void checkAllIds() {
+        filed.putAll(index.readAhead(List.copyOf(stories.keySet())).make());
         stories.keySet().forEach(this::checkFind);
     }
 
