@@ -19,6 +19,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.SelectableChannel;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -138,6 +139,11 @@ public class SocketLoop extends AbstractScheduledEventExecutor implements IoEven
             sockets.find(0);
             serveReady();
         }
+    }
+
+    /** While the loop is behind, a favoured channel is read before the others. Call it on the loop. */
+    public final void favour(SelectableChannel channel, boolean favoured) {
+        sockets.favour(channel, favoured);
     }
 
     public final SharedBuffer readBuffer() {

@@ -8,9 +8,12 @@ import io.netty.channel.nio.NioIoOps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.CancelledKeyException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -25,18 +28,29 @@ final class Sockets {
     /** The most that one call of the JDK's selector finds. */
     private static final int MAX_READY = 1024;
 
+    private static final NioIoEvent READABLE = () -> NioIoOps.READ;
+
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
 
     private final Selector selector;
+
+    /** Has the favoured sockets once more, since the first may have thousands ready before them. Only the loop's holder uses it. */
+    private final Selector favoured;
+
     private final Runnable onChange;
     private final Queue<Registration> ready = new ArrayDeque<>();
     private final Consumer<SelectionKey> noteReady = this::noteReady;
+    private boolean behind;
+
+    /** A closed socket keeps its descriptor until each selector that had it has selected again. */
+    private boolean favouredClosed;
 
     /** @param onChange hears of each change that takes effect only at the next {@link #find} */
     Sockets(Runnable onChange) {
         this.onChange = onChange;
         try {
             selector = Selector.open();
+            favoured = Selector.open();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -71,13 +85,48 @@ final class Sockets {
     boolean serveReady(long forNs) {
         boolean mayBeMore = ready.size() == MAX_READY;
         long startNs = System.nanoTime();
+        if (behind || favouredClosed) {
+            serveFavoured(startNs + forNs / 2);
+        }
         while (!ready.isEmpty() && System.nanoTime() - startNs < forNs) {
             Registration socket = ready.remove();
             if (socket.isValid()) {
                 socket.handle.handle(socket, socket);
             }
         }
-        return mayBeMore || !ready.isEmpty();
+        behind = mayBeMore || !ready.isEmpty();
+        return behind;
+    }
+
+    void favour(SelectableChannel channel, boolean now) {
+        SelectionKey key = channel.keyFor(selector);
+        if (key != null && key.isValid()) {
+            Registration socket = (Registration) key.attachment();
+            socket.wasFavoured = true;
+            try {
+                channel.register(favoured, now ? SelectionKey.OP_READ : 0, socket);
+            } catch (ClosedChannelException _) {
+                // Then there is nothing to read.
+            }
+        }
+    }
+
+    /** Those for which it has no time, or that are found again, cost only their usual turn. */
+    private void serveFavoured(long untilNs) {
+        favouredClosed = false;
+        List<Registration> found = new ArrayList<>();
+        try {
+            favoured.selectNow(key -> found.add((Registration) key.attachment()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        for (Registration socket : found) {
+            if (System.nanoTime() - untilNs < 0
+                    && socket.isValid()
+                    && (socket.key.interestOps() & SelectionKey.OP_READ) != 0) {
+                socket.handle.handle(socket, READABLE);
+            }
+        }
     }
 
     /** For any thread. */
@@ -93,6 +142,7 @@ final class Sockets {
 
     void close() {
         close(selector);
+        close(favoured);
     }
 
     private static void close(AutoCloseable part) {
@@ -118,6 +168,7 @@ final class Sockets {
         private final NioIoHandle handle;
         private final SelectionKey key;
         private boolean cancelled;
+        private boolean wasFavoured;
         private int readyOps;
 
         Registration(NioIoHandle handle) throws IOException {
@@ -160,6 +211,7 @@ final class Sockets {
                 return false;
             }
             cancelled = true;
+            favouredClosed |= wasFavoured;
             key.cancel();
             handle.unregistered();
             onChange.run();

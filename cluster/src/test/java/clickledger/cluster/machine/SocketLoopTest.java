@@ -1,6 +1,8 @@
 package clickledger.cluster.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.INTEGER;
+import static org.awaitility.Awaitility.await;
 
 import clickledger.core.replica.Done;
 import io.netty.channel.IoEvent;
@@ -63,10 +65,7 @@ class SocketLoopTest {
         };
         List<ReadySocket> sockets = new ArrayList<>();
         for (int i = 0; i < flood; i++) {
-            Pipe pipe = Pipe.open();
-            pipe.source().configureBlocking(false);
-            pipe.sink().close();
-            sockets.add(new ReadySocket(pipe, () -> {
+            sockets.add(new ReadySocket(readyPipe(), () -> {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
                 read.incrementAndGet();
                 loop.execute(answer);
@@ -78,5 +77,53 @@ class SocketLoopTest {
 
         assertThat(allAnswered).succeedsWithin(PATIENCE);
         assertThat(readBeforeAnswer.getFirst()).isLessThan(flood / 2);
+    }
+
+    @Test
+    void aFavouredSocketIsReadBeforeTheRestOfAFlood() throws IOException {
+        int flood = 100;
+        AtomicInteger read = new AtomicInteger();
+        CompletableFuture<Integer> readBefore = new CompletableFuture<>();
+        ReadySocket favoured = new ReadySocket(readyPipe(), () -> readBefore.complete(read.get()));
+        List<ReadySocket> sockets = new ArrayList<>();
+        for (int i = 0; i < flood; i++) {
+            sockets.add(new ReadySocket(readyPipe(), () -> {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+                if (read.incrementAndGet() == 10) {
+                    loop.register(favoured).getNow().submit(NioIoOps.READ);
+                    loop.favour(favoured.selectableChannel(), true);
+                }
+            }));
+        }
+
+        loop.execute(
+                () -> sockets.forEach(socket -> loop.register(socket).getNow().submit(NioIoOps.READ)));
+
+        assertThat(readBefore).succeedsWithin(PATIENCE, INTEGER).isLessThan(flood / 2);
+    }
+
+    /** Until then the system keeps its descriptor. */
+    @Test
+    void aFavouredSocketThatClosesLeavesEverySelector() throws IOException {
+        ReadySocket socket = new ReadySocket(readyPipe(), () -> {});
+        IoRegistration registration = loop.submit(() -> {
+                    IoRegistration made = loop.register(socket).getNow();
+                    loop.favour(socket.selectableChannel(), true);
+                    return made;
+                })
+                .syncUninterruptibly()
+                .getNow();
+
+        socket.close();
+        loop.execute(registration::cancel);
+
+        await().atMost(PATIENCE).until(() -> !socket.selectableChannel().isRegistered());
+    }
+
+    private static Pipe readyPipe() throws IOException {
+        Pipe pipe = Pipe.open();
+        pipe.source().configureBlocking(false);
+        pipe.sink().close();
+        return pipe;
     }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -56,6 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange receiving;
 
     private boolean takesRequests = true;
+    private boolean favoured;
     private boolean leaving;
     private boolean inputEnded;
     private boolean streaming;
@@ -82,6 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // On a grid, so that thousands of connections wake their loop only a few times a second.
         long firstMs = periodMs - Math.floorMod(Elapsed.nowMs(), Math.max(1, periodMs / WAKES_PER_CHECK));
         watchdog = loop.scheduleAtFixedRate(this::check, firstMs, periodMs, TimeUnit.MILLISECONDS);
+        favour(true);
     }
 
     /** Starts the clock on a request, since the decoder says nothing until a head is whole. */
@@ -100,6 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     pipelines.queue(receiving, head);
                 }
                 seat.beginRequest(receiving.caller);
+                favour(receiving.modest);
                 waiting.add(receiving);
                 takesRequests = receiving.keepAlive;
                 requestStartMs = Elapsed.nowMs();
@@ -155,6 +159,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
         }
         var _ = channel.close();
+    }
+
+    /** A new connection is read before those of a flood, and so is one whose last request was a modest token's. */
+    private void favour(boolean now) {
+        if (now != favoured) {
+            favoured = now;
+            loop.favour(((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch(), now);
+        }
     }
 
     private void receive(Exchange exchange, HttpObject part) {

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.cluster.machine.Elapsed;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import io.netty.handler.codec.http.HttpMethod;
@@ -39,6 +40,7 @@ final class Dispatcher {
 
     private final RouteTable router;
     private final AuditLog audit = new AuditLog();
+    private final TokenShares shares = new TokenShares(Elapsed.nowMs());
     private final Authenticator authenticator;
     private final HttpServer.Observer observer;
     private final LargeBodies largeBodies;
@@ -92,6 +94,9 @@ final class Dispatcher {
         } catch (RuntimeException e) {
             exchange.answer(replyTo(exchange, e));
         }
+        exchange.modest = exchange.caller == null
+                ? shares.countRequest(Caller.NOBODY, Elapsed.nowMs())
+                : exchange.caller.modest();
         return exchange;
     }
 
@@ -142,6 +147,7 @@ final class Dispatcher {
     /** Counts an answer, and logs it if an auditor needs it. */
     void record(Exchange exchange, int status) {
         Route route = exchange.route;
+        shares.countBody(exchange.caller == null ? Caller.NOBODY : exchange.caller.name(), exchange.receivedBytes);
         observer.answered(route, status, System.nanoTime() - exchange.startNs);
         audit.record(exchange, status);
     }
@@ -189,7 +195,8 @@ final class Dispatcher {
     private void admit(Exchange exchange) {
         RequestHead head = Objects.requireNonNull(exchange.head);
         Route route = Objects.requireNonNull(exchange.route);
-        Caller caller = identify(exchange, route, head.token());
+        Caller known = identify(exchange, route, head.token());
+        Caller caller = shares.countRequest(known.name(), Elapsed.nowMs()) ? known.asModest() : known;
         exchange.caller = caller;
         authorize(caller, route, exchange.variables.get("advertiser"));
         RequestCheck.checkQuery(head.uri(), route.parameters());

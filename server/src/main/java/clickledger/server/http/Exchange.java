@@ -32,6 +32,9 @@ final class Exchange {
     /** Whether its token is checked only as it starts to run. It then runs alone, and its body is dropped. */
     boolean checksTokenFirst;
 
+    /** See {@link TokenShares}, which takes all clients without a token for one. */
+    boolean modest;
+
     long receivedBytes;
     long lastByteNs;
     String auditNote = "";

@@ -239,7 +239,7 @@ final class ReplyWriter {
             return STORED_HEAD;
         }
         return plain && reply.status() == 429 && reply.contentType().equals(Problem.CONTENT_TYPE)
-                ? OVERLOADED_HEADS.get(retryAfter.secondsForRefusalAt(Elapsed.nowMs()))
+                ? OVERLOADED_HEADS.get(exchange.modest ? 1 : retryAfter.secondsForRefusalAt(Elapsed.nowMs()))
                 : null;
     }
 

@@ -24,8 +24,8 @@ final class ClickLanes {
         volatile double duplicateShare;
     }
 
-    private final Intake<ClickPart> ordinary;
-    private final Intake<ClickPart> replays;
+    private final FairLanes<ClickPart> ordinary;
+    private final FairLanes<ClickPart> replays;
 
     private final LongAdder storedClicks = new LongAdder();
 
@@ -33,17 +33,17 @@ final class ClickLanes {
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
 
     ClickLanes(Supplier<Intake<ClickPart>> lanes) {
-        ordinary = lanes.get();
-        replays = lanes.get();
+        ordinary = new FairLanes<>(lanes);
+        replays = new FairLanes<>(lanes);
     }
 
     void admit(Caller caller) {
-        laneOf(senderOf(caller)).admit();
+        laneOf(caller, senderOf(caller)).admit();
     }
 
     CompletableFuture<WriteAnswer> take(Call call, ClickReader reader, OnRejected onRejected) {
         Sender sender = senderOf(call.caller());
-        return laneOf(sender).take(call, reader, onRejected).thenApply(answer -> {
+        return laneOf(call.caller(), sender).take(call, reader, onRejected).thenApply(answer -> {
             int stored = answer.accepted() + answer.duplicate();
             storedClicks.add(stored);
             double share = sender.duplicateShare;
@@ -68,7 +68,7 @@ final class ClickLanes {
         return senders.computeIfAbsent(caller.name(), _ -> new Sender());
     }
 
-    private Intake<ClickPart> laneOf(Sender sender) {
-        return sender.duplicateShare > REPLAYING_SHARE ? replays : ordinary;
+    private Intake<ClickPart> laneOf(Caller caller, Sender sender) {
+        return (sender.duplicateShare > REPLAYING_SHARE ? replays : ordinary).laneOf(caller);
     }
 }

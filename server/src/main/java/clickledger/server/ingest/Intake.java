@@ -90,6 +90,11 @@ final class Intake<P extends Part> {
                 .thenApply(all -> WriteAnswer.of(items, all, countsPending));
     }
 
+    /** Whether the next request might be refused. */
+    boolean isCrowded() {
+        return routing.queues().stream().anyMatch(queue -> queue.isHalfFull() || queue.hasRefusedLately());
+    }
+
     int unansweredItems() {
         return routing.queues().stream().mapToInt(ShardQueue::unansweredItems).sum();
     }

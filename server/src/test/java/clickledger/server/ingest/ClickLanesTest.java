@@ -55,6 +55,37 @@ class ClickLanesTest {
         }
     }
 
+    @Test
+    void aFloodThatFillsAShardGetsNoModestSenderRefused() {
+        try (FakeCluster cluster = new FakeCluster()) {
+            TestClient flooder = cluster.client();
+            TestClient other = otherSender(cluster);
+            byte[] flood = clicksOnOneShard("flood", 10_000).getBytes(UTF_8);
+            Queue<Runnable> releases = new ConcurrentLinkedQueue<>();
+            cluster.on(StoreAttempts.class, (shard, request) -> {
+                AttemptRows first = new AttemptRows(request.rows());
+                if (first.next() && first.toAttempt().clickId().startsWith("new")) {
+                    return cluster.store(shard, request);
+                }
+                CompletableFuture<Stored> answer = new CompletableFuture<>();
+                releases.add(() -> answer.complete(cluster.store(shard, request)));
+                return answer;
+            });
+
+            // The first refusals may come before the node has weighed the tokens, and so count the flood as modest.
+            for (int refusals = 0; refusals < 40; ) {
+                int held = releases.size();
+                var answer = flooder.send("POST", "/v1/clicks", flood);
+                await().pollInterval(Duration.ofMillis(5)).until(() -> answer.isDone() || releases.size() > held);
+                refusals += answer.isDone() ? 1 : 0;
+            }
+
+            assertThat(other.post("/v1/clicks", clicksOnOneShard("new", 10)).status())
+                    .isEqualTo(200);
+            releases.forEach(Runnable::run);
+        }
+    }
+
     private static TestClient otherSender(FakeCluster cluster) {
         String secret = Secrets.create();
         String hash = HexFormat.of().formatHex(Secrets.sha256(secret));

@@ -1,0 +1,30 @@
+package clickledger.server.ingest;
+
+import clickledger.server.http.Caller;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a flood from getting other tokens refused. While the usual way to the shards is crowded, modest tokens have messages and limits
+ * of their own. Otherwise all share them, which is cheaper.
+ */
+final class FairLanes<P extends Part> {
+    private final Intake<P> usual;
+    private final Intake<P> modest;
+
+    FairLanes(Supplier<Intake<P>> lanes) {
+        usual = lanes.get();
+        modest = lanes.get();
+    }
+
+    Intake<P> laneOf(Caller caller) {
+        return caller.modest() && usual.isCrowded() ? modest : usual;
+    }
+
+    int unansweredItems() {
+        return usual.unansweredItems() + modest.unansweredItems();
+    }
+
+    GatewayReport report() {
+        return usual.report().plus(modest.report());
+    }
+}
