@@ -1,5 +1,7 @@
 package clickledger.blocks;
 
+import static clickledger.blocks.MalformedBodyException.require;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -27,6 +29,9 @@ public final class AttemptBlock {
 
     static final int COLUMNS = 5;
 
+    /** So many bits fit in a word, wherever in a byte they start. A wider column takes whole words. */
+    static final int MAX_PACKED_WIDTH = Long.SIZE - Byte.SIZE;
+
     /** In place of the length that all the ids have. */
     static final int VARIED = 0;
 
@@ -42,6 +47,8 @@ public final class AttemptBlock {
     private int start = -1;
     private int rows;
     private int idLength;
+    private int idBytes;
+    private int suffixBytes;
     private int prefixStart;
     private int prefixLength;
     private int idsStart;
@@ -65,9 +72,9 @@ public final class AttemptBlock {
         start = offset;
         rows = header.readByte() + 1;
         idLength = header.readByte();
-        int idBytes = idLength == VARIED ? (int) header.readUnsigned() : rows * idLength;
+        idBytes = idLength == VARIED ? (int) header.readUnsigned() : rows * idLength;
         prefixLength = (int) header.readUnsigned();
-        int suffixBytes = (int) header.readUnsigned();
+        suffixBytes = (int) header.readUnsigned();
         for (int column = 0; column < COLUMNS; column++) {
             bases[column] = header.readUnsigned();
             widths[column] = header.readByte();
@@ -82,6 +89,40 @@ public final class AttemptBlock {
         idsStart = at + prefixLength + suffixBytes;
         end = idsStart + paddedBytes(idBytes);
         idRow = suffixRow = MAX_ROWS;
+    }
+
+    /**
+     * For a block from outside, which has been opened: once this has returned, no reader can leave it. Tells the bytes of its texts.
+     *
+     * @throws MalformedBodyException unless every length is what the rows need
+     */
+    int checkWithin(int limit) {
+        require(backfill == null, "a block names a backfill");
+        for (int width : widths) {
+            require(width <= MAX_PACKED_WIDTH || width == Long.SIZE, "a column has an impossible width");
+        }
+        require((idBytes | prefixLength | suffixBytes) >= 0, "a length is impossible");
+        require((long) prefixStart + prefixLength + suffixBytes + paddedBytes(idBytes) <= limit, "it ends early");
+        int sourceBytes = 0;
+        int suffixes = 0;
+        int idTextBytes = 0;
+        int at = idsStart;
+        for (int row = 0; row < rows; row++) {
+            long length = value(SOURCE_LENGTH, row) - 1;
+            if (length != NO_SOURCE) {
+                require(
+                        length >= prefixLength && length <= ClickRow.MAX_SOURCE_BYTES,
+                        "a source has an impossible length");
+                sourceBytes += (int) length;
+                suffixes += (int) length - prefixLength;
+            }
+            int packedLength = ClickIds.packedLength(bytes, at);
+            require(idLength == VARIED || idLength == packedLength, "an id has another length than its block says");
+            idTextBytes += ClickIds.isUuid(bytes, at) ? ClickIds.UUID_LENGTH : packedLength - 1;
+            at += packedLength;
+        }
+        require(suffixes == suffixBytes && at == idsStart + idBytes, "the lengths of a block's texts don't add up");
+        return sourceBytes + idTextBytes;
     }
 
     private String readBackfill(ByteReader header) {

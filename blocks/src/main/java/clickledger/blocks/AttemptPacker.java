@@ -1,6 +1,7 @@
 package clickledger.blocks;
 
 import static clickledger.blocks.AttemptBlock.COLUMNS;
+import static clickledger.blocks.AttemptBlock.MAX_PACKED_WIDTH;
 import static clickledger.blocks.AttemptBlock.SOURCE_LENGTH;
 import static clickledger.blocks.AttemptBlock.WORDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers attempts, and packs them as the blocks of columns that {@link AttemptBlock} reads. It can be used again and again. */
 public final class AttemptPacker {
-    /** So many bits fit in a word, wherever in a byte they start. A wider column takes whole words. */
-    private static final int MAX_PACKED_WIDTH = Long.SIZE - Byte.SIZE;
-
     private final ByteWriter blocks = new ByteWriter(0);
 
     // The rows that are in no block yet.

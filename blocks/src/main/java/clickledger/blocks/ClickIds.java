@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 
 /**
  * The packed form of a click id. A lower-case UUID is a zero and its 16 bytes; any other id is its length and its
@@ -14,6 +15,7 @@ public final class ClickIds {
     public static final int MAX_LENGTH = 128;
     public static final int UUID_LENGTH = 36;
 
+    private static final int PARTITION_BITS = 9;
     private static final int UUID_BYTES = 16;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -106,6 +108,13 @@ public final class ClickIds {
             return tag;
         }
         return unpackUuid(uuidHigh(packed, offset), uuidLow(packed, offset), into, intoOffset);
+    }
+
+    /** The 32 bits by which an id is routed: its text's CRC-32C modulo 512, and then the CRC's other bits. It never changes. */
+    public static long key(byte[] text, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(text, offset, length);
+        return Integer.toUnsignedLong(Integer.rotateRight((int) crc.getValue(), PARTITION_BITS));
     }
 
     public static boolean isUuid(byte[] packed, int offset) {

@@ -39,6 +39,11 @@ public final class Digests {
         return (mixed ^ mixed >>> 32) * MULTIPLIER;
     }
 
+    /** Odd, so that no wrong value is multiplied away. */
+    public static long weight(long position) {
+        return 2 * position + 1;
+    }
+
     public static long code(String text) {
         byte[] utf8 = text.getBytes(UTF_8);
         return code(utf8, 0, utf8.length);

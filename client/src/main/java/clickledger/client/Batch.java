@@ -2,10 +2,15 @@ package clickledger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickRow;
+import clickledger.blocks.PackedBodyWriter;
 import clickledger.client.http.Routes;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The items of one request, as lines of JSON. */
+/** The items of one request. */
 public final class Batch {
     public static final int MAX_ITEMS = 10_000;
     public static final int MAX_BYTES = 16 << 20;
@@ -29,12 +34,18 @@ public final class Batch {
     }
 
     final Kind kind;
-    final byte[] body;
+
+    /** Each item is a line of JSON or one of {@link HeldRows}, and a line feed. */
+    final byte[] items;
 
     /** That of its kind, unless it is {@link #sentTo} another. */
     final String path;
 
     private final int[] lineEnds;
+    private final int rows;
+
+    /** About its size as JSON. */
+    final int jsonBytes;
 
     /** Whether {@link OpenBatches} made it. */
     final boolean isSorted;
@@ -42,13 +53,28 @@ public final class Batch {
     /** Of all its items, when they were sorted; or {@link Routes#NO_NODE}. */
     final int leader;
 
-    private Batch(Kind kind, String path, byte[] body, int[] lineEnds, boolean isSorted, int leader) {
-        this.path = path;
+    private volatile int @Nullable [] keys;
+
+    private Batch(Builder from, boolean isSorted, int leader) {
+        kind = from.kind;
+        path = kind.path;
+        items = Arrays.copyOf(from.body, from.bytes);
+        lineEnds = Arrays.copyOf(from.lineEnds, from.items);
+        rows = from.rows;
+        jsonBytes = from.jsonBytes;
         this.isSorted = isSorted;
         this.leader = leader;
-        this.kind = kind;
-        this.body = body;
-        this.lineEnds = lineEnds;
+    }
+
+    private Batch(Batch same, String path) {
+        kind = same.kind;
+        this.path = path;
+        items = same.items;
+        lineEnds = same.lineEnds;
+        rows = same.rows;
+        jsonBytes = same.jsonBytes;
+        isSorted = same.isSorted;
+        leader = same.leader;
     }
 
     public int size() {
@@ -56,36 +82,74 @@ public final class Batch {
     }
 
     Batch sentTo(String otherPath) {
-        return new Batch(kind, otherPath, body, lineEnds, isSorted, leader);
+        return new Batch(this, otherPath);
     }
 
-    /** The request's body. */
+    /** Its items, as lines of JSON. */
     @Override
     public String toString() {
-        return new String(body, UTF_8);
+        return new String(jsonOf(IntStream.range(0, size()).toArray()), UTF_8);
+    }
+
+    /** A node reads an item's JSON more slowly from a packed body. */
+    boolean isWorthPacking() {
+        return 2 * rows > size();
     }
 
     /** A request body with only the items at these positions. */
-    byte[] bodyOf(int[] positions) {
-        if (positions.length == size()) {
-            return body;
+    byte[] jsonOf(int[] positions) {
+        if (rows == 0 && positions.length == size()) {
+            return items;
         }
-        Builder part = new Builder(kind);
+        ByteWriter json = new ByteWriter(jsonBytes / Math.max(1, size()) * positions.length);
+        ClickRow row = new ClickRow();
         for (int position : positions) {
-            part.addJson(body, startOf(position), lengthOf(position));
+            if (HeldRows.isRow(items, startOf(position))) {
+                HeldRows.read(items, startOf(position), row);
+                row.writeJson(json);
+            } else {
+                json.write(items, startOf(position), lengthOf(position));
+            }
+            json.writeByte('\n');
         }
-        return part.build().body;
+        return json.toArray();
+    }
+
+    byte[] packedOf(int[] positions) {
+        PackedBodyWriter packed = new PackedBodyWriter(positions.length);
+        ClickRow row = new ClickRow();
+        for (int position : positions) {
+            if (HeldRows.isRow(items, startOf(position))) {
+                HeldRows.read(items, startOf(position), row);
+                packed.add(row);
+            } else {
+                packed.addJson(items, startOf(position), lengthOf(position));
+            }
+        }
+        return packed.finish();
     }
 
     /** Empty if the item has none. */
     String clickIdAt(int position) {
-        return ClickIds.of(body, startOf(position), lineEnds[position]);
+        return ItemIds.of(items, startOf(position), lineEnds[position]);
+    }
+
+    /** Of its items' click ids. */
+    int[] keys() {
+        int[] known = keys;
+        if (known == null) {
+            known = new int[size()];
+            Arrays.setAll(known, position -> (int) ItemIds.keyOf(items, startOf(position), lineEnds[position]));
+            keys = known;
+        }
+        return known;
     }
 
     /** {@link Routes#NO_NODE} unless these items have one leader. */
     int leaderOf(int[] positions, Routes routes) {
+        int[] known = keys();
         int[] leaders = Arrays.stream(positions)
-                .map(position -> ClickIds.leader(routes, body, startOf(position), lineEnds[position]))
+                .map(position -> routes.leaderOfKey(Integer.toUnsignedLong(known[position])))
                 .distinct()
                 .limit(2)
                 .toArray();
@@ -101,6 +165,24 @@ public final class Batch {
         return position == 0 ? 0 : lineEnds[position - 1];
     }
 
+    static byte[] itemOf(Click click, Kind kind) {
+        if (kind != Kind.CLICKS) {
+            throw new IllegalArgumentException("a batch of " + kind + " takes no click");
+        }
+        return HeldRows.of(click);
+    }
+
+    static void requireObject(byte[] json, int offset, int length) {
+        if (length == 0 || json[offset] != '{') {
+            throw notOneLine();
+        }
+    }
+
+    /** Results name items by position, so a blank or a split line would shift them onto the wrong items. */
+    private static IllegalArgumentException notOneLine() {
+        return new IllegalArgumentException("an item must be one JSON object on one line");
+    }
+
     /** Collects items. It is empty again after {@link #build}, and is not thread-safe. */
     public static final class Builder {
         private final Kind kind;
@@ -108,35 +190,57 @@ public final class Batch {
         private int[] lineEnds = new int[16];
         private int bytes;
         private int items;
+        private int rows;
+        private int jsonBytes;
 
         public Builder(Kind kind) {
             this.kind = kind;
         }
 
+        /** Adds a click, which will be sent packed. */
+        public void add(Click click) {
+            byte[] item = itemOf(click, kind);
+            add(item, 0, item.length);
+        }
+
         /** Adds an item that is already encoded: one JSON object in UTF-8, with no line feed. */
         public void addJson(byte[] json, int offset, int length) {
-            if (!hasRoomFor(length)) {
+            requireObject(json, offset, length);
+            add(json, offset, length);
+        }
+
+        /** Takes either kind of item. */
+        void add(byte[] item, int offset, int length) {
+            int itemJsonBytes = HeldRows.jsonBytes(item, offset, length);
+            if (!hasRoomFor(itemJsonBytes)) {
                 throw new IllegalArgumentException("a batch holds at most " + MAX_ITEMS + " items and 16 MiB");
             }
-            if (length == 0 || json[offset] != '{') {
-                throw notOneLine();
-            }
             grow(length + 1, 1);
-            System.arraycopy(json, offset, body, bytes, length);
-            for (int at = lineEnd(bytes, bytes + length); at >= 0; at = lineEnd(at, bytes + length)) {
+            System.arraycopy(item, offset, body, bytes, length);
+            if (HeldRows.isRow(item, offset)) {
+                rows++;
+            } else {
+                makeOneLine(bytes, bytes + length);
+            }
+            bytes += length;
+            body[bytes++] = '\n';
+            lineEnds[items++] = bytes;
+            jsonBytes += itemJsonBytes + 1;
+        }
+
+        private void makeOneLine(int start, int end) {
+            for (int at = lineEnd(start, end); at >= 0; at = lineEnd(at, end)) {
                 if (body[at] == '\n') {
                     throw notOneLine();
                 }
                 // A node ends a line at CR too. To JSON a tab is the same: space between tokens, an error in a string.
                 body[at] = '\t';
             }
-            bytes += length;
-            body[bytes++] = '\n';
-            lineEnds[items++] = bytes;
         }
 
-        public boolean hasRoomFor(int jsonBytes) {
-            return items < MAX_ITEMS && jsonBytes < MAX_BYTES - bytes;
+        /** For an item whose JSON is so long. */
+        public boolean hasRoomFor(int itemBytes) {
+            return items < MAX_ITEMS && itemBytes < MAX_BYTES - jsonBytes;
         }
 
         public int size() {
@@ -145,7 +249,7 @@ public final class Batch {
 
         /** Moves another's items behind its own, if all fit. */
         boolean takeAllOf(Builder other) {
-            if (items + other.items > MAX_ITEMS || bytes + other.bytes > MAX_BYTES) {
+            if (items + other.items > MAX_ITEMS || jsonBytes + other.jsonBytes > MAX_BYTES) {
                 return false;
             }
             grow(other.bytes, other.items);
@@ -154,8 +258,9 @@ public final class Batch {
                 lineEnds[items++] = bytes + other.lineEnds[item];
             }
             bytes += other.bytes;
-            other.bytes = 0;
-            other.items = 0;
+            rows += other.rows;
+            jsonBytes += other.jsonBytes;
+            other.clear();
             return true;
         }
 
@@ -177,20 +282,20 @@ public final class Batch {
         }
 
         private Batch build(boolean isSorted, int leader) {
-            Batch batch = new Batch(
-                    kind, kind.path, Arrays.copyOf(body, bytes), Arrays.copyOf(lineEnds, items), isSorted, leader);
+            Batch batch = new Batch(this, isSorted, leader);
+            clear();
+            return batch;
+        }
+
+        private void clear() {
             bytes = 0;
             items = 0;
-            return batch;
+            rows = 0;
+            jsonBytes = 0;
         }
 
         private int lineEnd(int from, int end) {
             return ByteSearch.indexOfEither('\n', '\r', body, from, end);
-        }
-
-        /** Results name items by position, so a blank or a split line would shift them onto the wrong items. */
-        private static IllegalArgumentException notOneLine() {
-            return new IllegalArgumentException("an item must be one JSON object on one line");
         }
     }
 }

@@ -45,11 +45,15 @@ final class Batcher {
 
     private record Item(Turn turn, SendBuffer.Room room, CompletableFuture<Outcome> outcome) {}
 
-    private record Waiting(Item item, byte[] json) {}
+    private record Waiting(Item item, byte[] bytes) {}
 
     private static final class Turn {
         final String clickId;
         OpenBatches.@Nullable Open<Item> batch;
+
+        @Nullable
+        CompletableFuture<Outcome> latest;
+
         int itemsInBatch;
         boolean unconfirmed;
 
@@ -76,11 +80,11 @@ final class Batcher {
     }
 
     /** Blocks while the buffer is full. */
-    CompletableFuture<Outcome> add(String clickId, byte[] json) {
-        if (json.length >= Batch.MAX_BYTES) {
+    CompletableFuture<Outcome> add(String clickId, byte[] bytes) {
+        if (bytes.length >= Batch.MAX_BYTES) {
             throw new IllegalArgumentException("an item must be shorter than 16 MiB");
         }
-        SendBuffer.Room room = buffer.reserve(json.length + 1);
+        SendBuffer.Room room = buffer.reserve(HeldRows.jsonBytes(bytes, 0, bytes.length) + 1);
         Item item;
         List<OpenBatches.Closed<Item>> closed;
         synchronized (this) {
@@ -90,17 +94,28 @@ final class Batcher {
             }
             Turn turn = turns.computeIfAbsent(clickId, Turn::new);
             item = new Item(turn, room, new CompletableFuture<>());
-            if (turn.behind == null && !gather(item, json)) {
+            turn.latest = item.outcome;
+            if (turn.behind == null && !gather(item, bytes)) {
                 turn.behind = new ArrayDeque<>(1);
             }
             if (turn.behind != null) {
-                turn.behind.add(new Waiting(item, json));
+                turn.behind.add(new Waiting(item, bytes));
             }
             // A flush may have passed here since the room was taken.
             closed = takeClosed(room.isAwaited());
         }
         send(closed);
         return item.outcome;
+    }
+
+    /** Adds the outcomes of the items here that have a click id of that batch. */
+    synchronized void addNamedBy(Batch other, List<CompletableFuture<?>> outcomes) {
+        for (int position = 0; position < other.size() && !turns.isEmpty(); position++) {
+            Turn turn = turns.get(other.clickIdAt(position));
+            if (turn != null && turn.latest != null) {
+                outcomes.add(turn.latest);
+            }
+        }
     }
 
     void sendAll() {
@@ -112,11 +127,11 @@ final class Batcher {
     }
 
     /** Puts an item into an open batch, unless another batch has its id's turn. */
-    private boolean gather(Item item, byte[] json) {
+    private boolean gather(Item item, byte[] bytes) {
         Turn turn = item.turn;
         if (turn.batch == null) {
-            turn.batch = open.add(json, 0, json.length, item, System::nanoTime);
-        } else if (!open.addTo(turn.batch, json, item)) {
+            turn.batch = open.addItem(bytes, 0, bytes.length, item, System::nanoTime);
+        } else if (!open.addTo(turn.batch, bytes, item)) {
             return false;
         }
         turn.itemsInBatch++;
@@ -192,7 +207,7 @@ final class Batcher {
             if (behind != null && !turn.unconfirmed) {
                 awaited |= behind.getFirst().item.room.isAwaited();
                 turn.batch = null;
-                while (!behind.isEmpty() && gather(behind.getFirst().item, behind.getFirst().json)) {
+                while (!behind.isEmpty() && gather(behind.getFirst().item, behind.getFirst().bytes)) {
                     behind.removeFirst();
                 }
                 turn.behind = behind.isEmpty() ? null : behind;

@@ -41,6 +41,7 @@ public final class ClientOptions {
     List<String> ignored = List.of();
     boolean strictOrder;
     boolean routing = true;
+    boolean packing = true;
     boolean hedging = true;
     boolean waitsForClusterTime = true;
 
@@ -69,7 +70,7 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Writes block while this many bytes of JSON are unconfirmed. */
+    /** Writes block while this many bytes are unconfirmed, counted as JSON. */
     public ClientOptions bufferBytes(int bytes) {
         require(bytes > 0, "the buffer must be positive");
         this.bufferBytes = bytes;
@@ -132,6 +133,12 @@ public final class ClientOptions {
     /** Without it the client takes the given nodes in turn, as a plain HTTP sender does, and learns of no others. */
     public ClientOptions routing(boolean on) {
         this.routing = on;
+        return this;
+    }
+
+    /** Without it clicks are sent as JSON, which takes five times the bytes. */
+    public ClientOptions packing(boolean on) {
+        this.packing = on;
         return this;
     }
 

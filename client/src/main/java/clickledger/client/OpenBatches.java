@@ -64,15 +64,27 @@ public final class OpenBatches<T> {
         currentLingerNs = lingerNs;
     }
 
-    /** Takes an item as {@link Batch.Builder#addJson} does. {@code nowNs} is asked only for a batch's first item. */
+    /** {@code nowNs} is asked only for a batch's first item. */
+    public Open<T> add(Click click, T tag, LongSupplier nowNs) {
+        byte[] item = Batch.itemOf(click, kind);
+        return addItem(item, 0, item.length, tag, nowNs);
+    }
+
+    /** The same for an item that {@link Batch.Builder#addJson} takes. */
     public Open<T> add(byte[] json, int offset, int length, T tag, LongSupplier nowNs) {
+        Batch.requireObject(json, offset, length);
+        return addItem(json, offset, length, tag, nowNs);
+    }
+
+    Open<T> addItem(byte[] item, int offset, int length, T tag, LongSupplier nowNs) {
         Routes known = routes.get();
-        int leader = known.areKnown() ? ClickIds.leader(known, json, offset, offset + length) : Routes.NO_NODE;
+        int leader =
+                known.areKnown() ? known.leaderOfKey(ItemIds.keyOf(item, offset, offset + length)) : Routes.NO_NODE;
         Open<T> open = byLeader.get(leader);
         if (open == null) {
             open = new Open<>(leader, new Batch.Builder(kind), 0);
             byLeader.put(leader, open);
-        } else if (!open.tags.isEmpty() && !open.lines.hasRoomFor(length)) {
+        } else if (!open.tags.isEmpty() && !open.lines.hasRoomFor(HeldRows.jsonBytes(item, offset, length))) {
             open = close(open);
         }
         if (open.tags.isEmpty()) {
@@ -80,15 +92,15 @@ public final class OpenBatches<T> {
             judgeRate(known.nodeCount(), open.sinceNs);
         }
         countedItems++;
-        append(open, json, offset, length, tag);
+        append(open, item, offset, length, tag);
         return open;
     }
 
     /** Puts an item behind an earlier one, whatever the routes have become. False if that batch takes no more. */
-    boolean addTo(Open<T> open, byte[] json, T tag) {
-        boolean fits = !open.isClosed && open.lines.hasRoomFor(json.length);
+    boolean addTo(Open<T> open, byte[] item, T tag) {
+        boolean fits = !open.isClosed && open.lines.hasRoomFor(HeldRows.jsonBytes(item, 0, item.length));
         if (fits) {
-            append(open, json, 0, json.length, tag);
+            append(open, item, 0, item.length, tag);
         }
         return fits;
     }
@@ -135,8 +147,8 @@ public final class OpenBatches<T> {
         }
     }
 
-    private void append(Open<T> open, byte[] json, int offset, int length, T tag) {
-        open.lines.addJson(json, offset, length);
+    private void append(Open<T> open, byte[] item, int offset, int length, T tag) {
+        open.lines.add(item, offset, length);
         open.tags.add(tag);
         if (open.tags.size() == batchItems) {
             close(open);

@@ -19,7 +19,7 @@ final class SplitBatch {
         }
         OpenBatches<Integer> sorted = new OpenBatches<>(() -> routes, whole.kind, Batch.MAX_ITEMS, 0);
         for (int position = 0; position < whole.size(); position++) {
-            sorted.add(whole.body, whole.startOf(position), whole.lengthOf(position), position, () -> 0);
+            sorted.addItem(whole.items, whole.startOf(position), whole.lengthOf(position), position, () -> 0);
         }
         sorted.closeAll();
         List<OpenBatches.Closed<Integer>> parts = sorted.takeClosed();

@@ -275,7 +275,8 @@ class ClickLedgerClientTest {
         for (String item : List.of("{\"click_id\":\r\"a\"}", "{\"click_id\":\"b\"}\r")) {
             batch.addJson(item.getBytes(UTF_8), 0, item.length());
         }
-        assertThat(new Received("", "", batch.build().toString()).clickIds()).containsExactly("a", "b");
+        assertThat(new Received("", "", batch.build().toString(), false).clickIds())
+                .containsExactly("a", "b");
     }
 
     @Test

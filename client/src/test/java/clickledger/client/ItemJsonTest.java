@@ -60,7 +60,7 @@ class ItemJsonTest {
                             "{ \"click\\u005fid\" : " + quoted + " }",
                             "{\"note\":{\"click_id\":\"other\"},\"tags\":[\"click_id\"],\"click_id\":" + quoted + "}"))
                     .map(line -> line.getBytes(UTF_8))
-                    .map(line -> ClickIds.leader(routes, line, 0, line.length))
+                    .map(line -> routes.leaderOfKey(ItemIds.keyOf(line, 0, line.length)))
                     .containsOnly(routes.leaderOfClick(bytes, 0, bytes.length));
         }
     }

@@ -2,6 +2,7 @@ package clickledger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.PackedBody;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
@@ -18,7 +19,8 @@ import java.util.function.Supplier;
 final class StubNode implements AutoCloseable {
     static final Answer ALL_ACCEPTED = new Answer(200, "{\"accepted\":ITEMS,\"results\":[]}");
 
-    record Received(String target, String authorization, String body) {
+    /** The body is lines of JSON, however it came. */
+    record Received(String target, String authorization, String body, boolean isPacked) {
         List<String> clickIds() {
             return body.lines()
                     .map(line ->
@@ -48,10 +50,14 @@ final class StubNode implements AutoCloseable {
         server.createContext("/health/ready", exchange -> reply(exchange, health.get()));
         server.createContext("/v1/routes", exchange -> reply(exchange, routes.get()));
         server.createContext("/", exchange -> {
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            boolean isPacked =
+                    PackedBody.MEDIA_TYPE.equals(exchange.getRequestHeaders().getFirst("Content-Type"));
             Received request = new Received(
                     exchange.getRequestURI().toString(),
                     exchange.getRequestHeaders().getFirst("Authorization"),
-                    new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                    isPacked ? new PackedBody(body, body.length, Batch.MAX_ITEMS).toString() : new String(body, UTF_8),
+                    isPacked);
             received.add(request);
             Answer answer = script.apply(request);
             String items = Long.toString(request.body().lines().count());

@@ -1,6 +1,7 @@
 package clickledger.kafka;
 
 import clickledger.client.Batch;
+import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.kafka.Rejections.Rejection;
@@ -23,6 +24,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Sends one batch at a time, which keeps a partition's order. A record is settled once it is confirmed or a dead letter. */
 @SuppressWarnings("NullAway.Init") // Connect calls start first.
@@ -116,12 +118,18 @@ public final class ClickLedgerSinkTask extends SinkTask {
         Set<Position> unconfirmed = new HashSet<>();
         for (SinkRecord record : records) {
             try {
-                byte[] item = mapping.toItem(record.value());
-                if (!batch.hasRoomFor(item.length)) {
+                ObjectNode fields = mapping.toFields(record.value());
+                Click click = kind == Batch.Kind.CLICKS ? PlainClicks.of(fields) : null;
+                byte[] json = click == null ? FieldMapping.toJson(fields) : new byte[0];
+                if (!batch.hasRoomFor(click == null ? json.length : PlainClicks.MOST_JSON_BYTES)) {
                     send(batch.build(), inBatch, rejected, unconfirmed);
                     inBatch.clear();
                 }
-                batch.addJson(item, 0, item.length);
+                if (click == null) {
+                    batch.addJson(json, 0, json.length);
+                } else {
+                    batch.add(click);
+                }
                 inBatch.add(record);
             } catch (RejectedException why) {
                 rejected.add(new Rejection(record, why));

@@ -109,27 +109,40 @@ final class FieldMapping {
         return JsonPointer.empty().appendProperty(name);
     }
 
-    /** One line of JSON. Throws {@link RejectedException} if the value can't be an item. */
-    byte[] toItem(@Nullable Object value) {
+    /** The item's fields. Throws {@link RejectedException} if the value can't be an item. */
+    ObjectNode toFields(@Nullable Object value) {
         try {
             if (!(toTree(value) instanceof ObjectNode record)) {
                 throw invalid(value == null ? "the record has no value" : "the value is no JSON object, map or struct");
             }
             places.forEach((field, place) -> refuseTwoReadings(field, place, record, value));
-            byte[] item = JSON.writeValueAsBytes(rename(record));
+            return rename(record);
+        } catch (JacksonException e) {
+            throw notJson(e);
+        }
+    }
+
+    /** One line. Throws {@link RejectedException} too. */
+    static byte[] toJson(ObjectNode fields) {
+        try {
+            byte[] item = JSON.writeValueAsBytes(fields);
             if (item.length >= Batch.MAX_BYTES) {
                 throw invalid("an item must be shorter than 16 MiB");
             }
             return item;
         } catch (JacksonException e) {
-            throw invalid("the value is not JSON: "
-                    + e.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized as one since).*", ""));
+            throw notJson(e);
         }
     }
 
-    /** Of a value that {@link #toItem} has taken. */
+    private static RejectedException notJson(JacksonException e) {
+        return invalid("the value is not JSON: "
+                + e.getOriginalMessage().replaceFirst("(?s)(: enable `| \\(not recognized as one since).*", ""));
+    }
+
+    /** Of a value that {@link #toFields} has taken. */
     boolean isVoidWithNoTime(@Nullable Object value) {
-        JsonNode item = JSON.readTree(toItem(value));
+        JsonNode item = toFields(value);
         return item.path("action").stringValue("").equals("void") && !item.hasNonNull("event_time");
     }
 

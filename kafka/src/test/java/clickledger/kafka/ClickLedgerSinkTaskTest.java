@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.blocks.PackedBody;
 import clickledger.client.Batch;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -377,7 +378,12 @@ class ClickLedgerSinkTaskTest {
 
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
-            List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
+            byte[] sent = exchange.getRequestBody().readAllBytes();
+            boolean isPacked =
+                    PackedBody.MEDIA_TYPE.equals(exchange.getRequestHeaders().getFirst("Content-Type"));
+            List<String> lines = (isPacked
+                            ? new PackedBody(sent, sent.length, Batch.MAX_ITEMS).toString()
+                            : new String(sent, UTF_8))
                     .lines()
                     .toList();
             if (!exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer secret")) {

@@ -51,7 +51,7 @@ class FieldMappingTest {
 
             // A retry reads the same buffer again.
             for (Object value : List.of(map, text, struct, text.getBytes(UTF_8), buffer, buffer)) {
-                byte[] item = mapping.toItem(value);
+                byte[] item = FieldMapping.toJson(mapping.toFields(value));
                 assertThat(item).doesNotContain('\n', '\r');
                 assertThat(JSON.readTree(item)).isEqualTo(expected);
             }
@@ -67,7 +67,7 @@ class FieldMappingTest {
             byte[] value = "{\"click\": {\"id\": \"é\\ud83d\\ude00\"}, \"score\": [1e9, null]}".getBytes(UTF_8);
             random.ints(2, 0, value.length).forEach(at -> value[at] = (byte) random.nextInt());
             try {
-                byte[] item = mapping.toItem(value);
+                byte[] item = FieldMapping.toJson(mapping.toFields(value));
                 batch.addJson(item, 0, item.length);
             } catch (RejectedException e) {
                 assertThat(e).hasMessageStartingWith("invalid: ");
@@ -231,6 +231,6 @@ class FieldMappingTest {
 
     private static String item(FieldMapping mapping, Object value) {
         Object given = value instanceof String text ? text.replace('\'', '"') : value;
-        return new String(mapping.toItem(given), UTF_8).replace('"', '\'');
+        return new String(FieldMapping.toJson(mapping.toFields(given)), UTF_8).replace('"', '\'');
     }
 }

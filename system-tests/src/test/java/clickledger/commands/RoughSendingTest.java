@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.PackedBody;
 import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
@@ -130,6 +131,9 @@ class RoughSendingTest {
     private static void relay(HttpExchange exchange, IntBinaryOperator statusOf) throws IOException {
         try (exchange) {
             byte[] row = exchange.getRequestBody().readAllBytes();
+            if (PackedBody.MEDIA_TYPE.equals(exchange.getRequestHeaders().getFirst("Content-Type"))) {
+                row = new PackedBody(row, row.length, 1).toString().getBytes(UTF_8);
+            }
             Object body = row.length == 0 ? null : JsonMapper.shared().readTree(row);
             Api.Answer answer = cluster.node(1)
                     .send(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body)

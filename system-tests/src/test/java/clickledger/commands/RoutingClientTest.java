@@ -70,7 +70,7 @@ class RoutingClientTest {
         }
     }
 
-    /** The client shares no code with the nodes, so it has the two functions of its own. */
+    /** The client must route by the keys that the nodes route by. */
     private static void assertKeysAreTheNodes(ClickLedgerClient client, ShardMap map) {
         byte[] answer = client.request("GET", "/v1/routes", null).body();
         JsonNode said = JsonMapper.shared().readTree(answer);

@@ -134,6 +134,14 @@ final class LoadOptions {
                     "Send and read as the Java client does: to each id's leader, past slow nodes. Each click is timed by itself.")
     boolean routing;
 
+    @Option(
+            names = "--packed",
+            negatable = true,
+            description =
+                    "Send attempts packed, as the Java client does, or as JSON. --routing packs, unless --times is rfc3339.")
+    @Nullable
+    Boolean packed;
+
     @Option(names = "--mixed-sizes", description = "Requests hold from one attempt up, and --request-size on average.")
     boolean mixedSizes;
 
@@ -304,6 +312,7 @@ final class LoadOptions {
                         new TrafficFormat(ids, times, sources),
                         new RequestShape(requestSize(), mixedSizes, uneven),
                         routing,
+                        packed != null ? packed : routing && times == TrafficFormat.Times.EPOCH,
                         senders(manualClock),
                         part - 1,
                         parts),

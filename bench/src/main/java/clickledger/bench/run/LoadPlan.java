@@ -26,7 +26,14 @@ public record LoadPlan(
         int checkedAdvertisers) {
 
     /** Part {@code part} of {@code parts}, from 0, sends that share of the requests. Part 0 also does all the rest. */
-    public record Sending(TrafficFormat format, RequestShape shape, boolean routing, int threads, int part, int parts) {
+    public record Sending(
+            TrafficFormat format,
+            RequestShape shape,
+            boolean routing,
+            boolean packed,
+            int threads,
+            int part,
+            int parts) {
         public Sending {
             if (threads < 1 || part < 0 || part >= parts) {
                 throw new IllegalArgumentException("threads and parts are counted from 1");

@@ -21,6 +21,9 @@ import java.util.function.LongUnaryOperator;
 
 /** Turns spans of the traffic into requests, and keeps the run's first failure. */
 final class LoadSender {
+    /** The client sends them as a request to each leader. */
+    private static final int MOST_ROUTED_VERDICTS = 3000;
+
     private final List<Origin> origins;
     private final Traffic traffic;
     private final LoadPlan.Sending sending;
@@ -78,7 +81,11 @@ final class LoadSender {
         TrafficWriter.Lines lines = builder::addJson;
         return (request, attemptDueNs) -> {
             for (long index = request.first(); index < request.end(); index++) {
-                writer.addAttempt(index, lines);
+                if (sending.packed()) {
+                    builder.add(writer.click(index));
+                } else {
+                    writer.addAttempt(index, lines);
+                }
             }
             Batch batch = builder.build();
             String phase = traffic.schedule().stretchOf(request.end() - 1).phase();
@@ -97,7 +104,7 @@ final class LoadSender {
                 origin.writer().openBatches(Batch.Kind.CLICKS),
                 new TrafficWriter(traffic, sending.format()),
                 traffic.schedule(),
-                sending.shape(),
+                sending,
                 closed -> send(
                         origin,
                         closed.batch(),
@@ -128,7 +135,10 @@ final class LoadSender {
             if (!failed()) {
                 writer.addVerdict(index, fraud, retraction, batch::addJson);
             }
-            if (batch.size() == sending.shape().size()) {
+            if (batch.size()
+                    == (sending.routing()
+                            ? MOST_ROUTED_VERDICTS
+                            : sending.shape().size())) {
                 flush.run();
             }
         });

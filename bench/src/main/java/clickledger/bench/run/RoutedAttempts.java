@@ -19,7 +19,7 @@ final class RoutedAttempts implements LoadSender.Attempts {
     private final OpenBatches<Meter.Due> batches;
     private final TrafficWriter writer;
     private final Schedule schedule;
-    private final RequestShape shape;
+    private final LoadPlan.Sending sending;
     private final Consumer<OpenBatches.Closed<Meter.Due>> send;
     private final TrafficWriter.Lines lines = this::sort;
     private final LongSupplier nowNs = this::nowNs;
@@ -29,26 +29,30 @@ final class RoutedAttempts implements LoadSender.Attempts {
             OpenBatches<Meter.Due> batches,
             TrafficWriter writer,
             Schedule schedule,
-            RequestShape shape,
+            LoadPlan.Sending sending,
             Consumer<OpenBatches.Closed<Meter.Due>> send) {
         this.batches = batches;
         this.writer = writer;
         this.schedule = schedule;
-        this.shape = shape;
+        this.sending = sending;
         this.send = send;
     }
 
     @Override
     public void send(RequestShape.Request request, LongUnaryOperator attemptDueNs) {
         long burstNs = request.dueNs(attemptDueNs);
-        boolean inBursts = shape.mixed() || shape.uneven();
+        boolean inBursts = sending.shape().mixed() || sending.shape().uneven();
         for (long index = request.first(); index < request.end(); index++) {
             long dueNs = inBursts ? burstNs : attemptDueNs.applyAsLong(index);
             if (index == request.first() || dueNs - now.ns() >= MOMENT_NS) {
                 sendWhatLingersBy(dueNs);
                 now = new Meter.Due(schedule.stretchOf(index).phase(), dueNs);
             }
-            writer.addAttempt(index, lines);
+            if (sending.packed()) {
+                batches.add(writer.click(index), now, nowNs);
+            } else {
+                writer.addAttempt(index, lines);
+            }
             sendClosedAt(dueNs);
         }
     }

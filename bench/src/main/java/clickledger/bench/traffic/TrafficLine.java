@@ -31,6 +31,10 @@ final class TrafficLine {
         return text.getBytes(US_ASCII);
     }
 
+    String between(int start, int end) {
+        return new String(bytes, start, end - start, US_ASCII);
+    }
+
     TrafficLine text(byte[] text) {
         System.arraycopy(text, 0, bytes, length, text.length);
         length += text.length;

@@ -2,14 +2,18 @@ package clickledger.bench.traffic;
 
 import static clickledger.bench.traffic.TrafficLine.ascii;
 
-/** Writes attempts and verdicts as JSON. Each thread needs its own. */
+import clickledger.client.Click;
+import java.time.Instant;
+
+/** Writes attempts and verdicts as JSON, and attempts also as clicks. Each thread needs its own. */
 public final class TrafficWriter {
     private static final byte[] CLICK_ID = ascii("{\"click_id\":\"");
     private static final byte[] ADVERTISER_ID = ascii("\",\"advertiser_id\":");
     private static final byte[] AD_ID = ascii(",\"ad_id\":");
     private static final byte[] EVENT_TIME = ascii(",\"event_time\":");
     private static final byte[] COST = ascii(",\"cost_micros\":");
-    private static final byte[] SOURCE = ascii(",\"source\":\"pub-");
+    private static final byte[] SOURCE = ascii(",\"source\":\"");
+    private static final byte[] PUBLISHER = ascii("pub-");
     private static final byte[] VERDICT_ID = ascii("\",\"verdict_id\":\"v-");
     private static final byte[] VOID = ascii("\",\"action\":\"void\",\"reason\":\"click farm\"");
     private static final byte[] RETRACT = ascii("\",\"action\":\"retract\",\"reason\":\"appeal upheld\"");
@@ -52,12 +56,29 @@ public final class TrafficWriter {
         line.text(AD_ID).number(traffic.adId(click.ad()));
         eventTime(click.eventTimeMs());
         line.text(COST).number(click.costMicros());
+        line.text(SOURCE);
         source(click.index());
+        line.text('"');
         end(lines);
     }
 
+    /** The same attempt, as a program gives it to the Java client. */
+    public Click click(long index) {
+        Traffic.Click click = traffic.attempt(index);
+        beginWithId(click.index());
+        int idEnd = line.length;
+        source(click.index());
+        return new Click(
+                line.between(CLICK_ID.length, idEnd),
+                traffic.advertiserId(traffic.population().ownerOf(click.ad())),
+                traffic.adId(click.ad()),
+                Instant.ofEpochMilli(click.eventTimeMs()),
+                click.costMicros(),
+                line.between(idEnd, line.length));
+    }
+
     private void source(long clickIndex) {
-        line.text(SOURCE);
+        line.text(PUBLISHER);
         if (format.sources() == TrafficFormat.Sources.SHORT) {
             line.number(source.between(clickIndex, 0, SHORT_SOURCES));
         } else {
@@ -66,7 +87,6 @@ public final class TrafficWriter {
                     .text(PLACEMENT)
                     .hex(source.bits(~placement), 16);
         }
-        line.text('"');
     }
 
     public void addVerdict(long clickIndex, Fraud.Case fraud, boolean retraction, Lines lines) {

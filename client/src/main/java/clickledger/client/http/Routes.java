@@ -1,8 +1,8 @@
 package clickledger.client.http;
 
+import clickledger.blocks.ClickIds;
 import java.net.URI;
 import java.util.List;
-import java.util.zip.CRC32C;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -64,9 +64,11 @@ public final class Routes {
     }
 
     public int leaderOfClick(byte[] id, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(id, offset, length);
-        return clicks.leaderOf(Integer.toUnsignedLong(Integer.rotateRight((int) crc.getValue(), PARTITION_BITS)));
+        return leaderOfKey(ClickIds.key(id, offset, length));
+    }
+
+    public int leaderOfKey(long clickKey) {
+        return clicks.leaderOf(clickKey);
     }
 
     public int leaderOfAdvertiser(long id) {

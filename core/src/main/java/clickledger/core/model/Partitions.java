@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.blocks.ClickIds;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 
 /**
  * The keys by which a {@link ShardMap} routes: a click's from its id alone, and a ledger entry's from its advertiser. A key has 32
@@ -34,9 +33,7 @@ public final class Partitions {
 
     /** The partition is the id's CRC-32C modulo 512, and the CRC's other bits follow it. */
     public static long keyOfClickId(byte[] text, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(text, offset, length);
-        return Integer.toUnsignedLong(Integer.rotateRight((int) crc.getValue(), PARTITION_BITS));
+        return ClickIds.key(text, offset, length);
     }
 
     public static long keyOfClickId(String clickId) {

@@ -3,6 +3,7 @@ package clickledger.server.http;
 import static clickledger.server.http.Schemas.object;
 import static clickledger.server.http.Schemas.typed;
 
+import clickledger.blocks.PackedBody;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,6 +95,12 @@ public final class OpenApi {
         Map<String, Object> array = object("type", "array", "items", item);
         Map<String, Object> forms = content(takes.mediaType(), object("oneOf", List.of(item, array)));
         forms.putAll(content("application/x-ndjson", item));
+        if (takes.mayBePacked()) {
+            String how =
+                    "Blocks of columns, as docs/packed.md lays them out. A result then has indexes in place of index.";
+            forms.putAll(
+                    content(PackedBody.MEDIA_TYPE, object("type", "string", "format", "binary", "description", how)));
+        }
         return forms;
     }
 

@@ -71,9 +71,9 @@ public record Route(
      * @param view the record that its JSON is made from
      * @param optional whether a request may come without it
      */
-    public record Content(String mediaType, @Nullable Class<?> view, boolean optional) {
+    public record Content(String mediaType, @Nullable Class<?> view, boolean optional, boolean mayBePacked) {
         Content(String mediaType, @Nullable Class<?> view) {
-            this(mediaType, view, false);
+            this(mediaType, view, false, false);
         }
     }
 
@@ -186,7 +186,7 @@ public record Route(
 
         /** Like {@link #takes}, but the body may be left out. */
         public Builder mayTake(Class<?> view) {
-            takes = new Content(Json.CONTENT_TYPE, view, true);
+            takes = new Content(Json.CONTENT_TYPE, view, true, false);
             return this;
         }
 
@@ -200,6 +200,13 @@ public record Route(
             maxBodyBytes = maxBytes;
             admission = admit;
             return takes(item);
+        }
+
+        /** The same for items that may also come packed. */
+        public Builder takesPackableBatchesOf(Class<?> item, int maxBytes, Consumer<Caller> admit) {
+            takesBatchesOf(item, maxBytes, admit);
+            takes = new Content(Json.CONTENT_TYPE, item, false, true);
+            return this;
         }
 
         /** Answers 200 with the view as JSON. */

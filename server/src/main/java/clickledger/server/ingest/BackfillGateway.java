@@ -85,17 +85,16 @@ public final class BackfillGateway {
                         .audited()
                         .allow(Role.INGEST)
                         .query(NAME)
-                        .takesBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .takesPackableBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
                         .to(
                                 WriteAnswer.class,
                                 call -> take(call, false)
                                         .thenApply(Outcome::answer)
-                                        .thenApply(answer ->
-                                                Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson()))),
+                                        .thenApply(answer -> OnRejected.FAIL.replyWith(answer, call))),
                 Route.post("/v1/backfill/preview", "What this backfill would bill. It changes nothing")
                         .allow(Role.INGEST)
                         .query(NAME)
-                        .takesBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
+                        .takesPackableBatchesOf(Gateway.ClickItem.class, MAX_BODY_BYTES, _ -> requireRoom())
                         .to(
                                 BackfillPreview.class,
                                 call -> take(call, true)
@@ -116,17 +115,16 @@ public final class BackfillGateway {
         String name = Values.backfillName("name", Values.required("name", call.optionalText("name")));
         requireRoom();
         call.noteForAudit("backfill " + name);
-        String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
-        BodyFormat format = BodyFormat.of(contentType);
-        Bytes body = Bytes.of(call.body().copy());
-        long bytes = Math.max(LEAST_BYTES, body.length());
+        ClickReader reader = new ClickReader(node.spec().currency(), layouts);
+        ItemBody body = reader.open(Bytes.of(call.body().copy()), call.header(HttpHeaderNames.CONTENT_TYPE));
+        call.takeRoom(body.jsonBytes());
+        long bytes = Math.max(LEAST_BYTES, body.jsonBytes());
         ShardMap map = node.shardMap();
-        ParsedBatch<ClickPart> batch =
-                new ParsedBatch<>(new ClickReader(node.spec().currency(), layouts), map, body.length());
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader, map, body.jsonBytes());
         bytesUnderWay.addAndGet(bytes);
         return CompletableFuture.supplyAsync(
                         () -> {
-                            BatchParser.parse(BodyFormat.toUtf8(body, contentType), format, batch);
+                            body.readInto(batch);
                             call.takeRoom(batch.invalidBytes());
                             return new Sending(batch, map, name, preview);
                         },

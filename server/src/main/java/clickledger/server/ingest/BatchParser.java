@@ -67,6 +67,11 @@ final class BatchParser {
         }
     }
 
+    /** Reads the one item that lies from {@code start} to the end of these bytes. */
+    static void parseOne(Bytes bytes, int start, ParsedBatch<?> batch) {
+        new BatchParser(bytes, batch).parseItem(start, bytes.length());
+    }
+
     static void parseByJackson(Bytes body, BodyFormat format, ParsedBatch<?> batch) {
         // In a log, the start of another encoding may be only one bad line.
         boolean isLog = format == BodyFormat.NDJSON && batch.takesAnyInvalid();

@@ -17,8 +17,7 @@ enum BodyFormat {
     NDJSON;
 
     static BodyFormat of(@Nullable String contentType) {
-        CharSequence mediaType = contentType == null ? null : HttpUtil.getMimeType(contentType);
-        return switch (mediaType == null ? "" : mediaType.toString().strip().toLowerCase(Locale.ROOT)) {
+        return switch (mediaTypeOf(contentType)) {
             // The form type is what curl sends when it is told none.
             case "application/json", "application/x-www-form-urlencoded", "" -> JSON;
             case "application/x-ndjson", "application/ndjson", "application/jsonl" -> NDJSON;
@@ -26,6 +25,11 @@ enum BodyFormat {
                 throw Problem.unsupported("Content-Type " + Values.quote(String.valueOf(contentType))
                         + " is not supported; use application/json or application/x-ndjson");
         };
+    }
+
+    static String mediaTypeOf(@Nullable String contentType) {
+        CharSequence mediaType = contentType == null ? null : HttpUtil.getMimeType(contentType);
+        return mediaType == null ? "" : mediaType.toString().strip().toLowerCase(Locale.ROOT);
     }
 
     /** The body in UTF-8, which it already is unless the content type names another charset. */

@@ -69,15 +69,14 @@ final class Intake<P extends Part> {
     CompletableFuture<WriteAnswer> take(Call call, ItemReader<P> reader, OnRejected onRejected) {
         // The room may have gone while the body came.
         admit();
-        String contentType = call.header(HttpHeaderNames.CONTENT_TYPE);
-        BodyFormat format = BodyFormat.of(contentType);
+        ItemBody body = reader.open(call.body(), call.header(HttpHeaderNames.CONTENT_TYPE));
+        call.takeRoom(body.jsonBytes());
         Routing<P> current = currentRouting();
-        ParsedBatch<P> batch =
-                new ParsedBatch<>(reader, current.map(), call.body().length());
+        ParsedBatch<P> batch = new ParsedBatch<>(reader, current.map(), body.jsonBytes());
         if (onRejected == OnRejected.CONTINUE) {
             batch.takeAnyNumberOfInvalid();
         }
-        BatchParser.parse(BodyFormat.toUtf8(call.body(), contentType), format, batch);
+        body.readInto(batch);
         call.takeRoom(batch.invalidBytes());
 
         PartSender<P> sender = new PartSender<>(

@@ -1,5 +1,6 @@
 package clickledger.server.ingest;
 
+import clickledger.server.http.Bytes;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.function.Consumer;
@@ -32,6 +33,11 @@ abstract class ItemReader<P extends ItemGroup> {
     /** Of one request. */
     int maxItems() {
         return ParsedBatch.MAX_ITEMS;
+    }
+
+    /** Throws a {@link Problem} if its items can't come in that form. */
+    ItemBody open(Bytes body, @Nullable String contentType) {
+        return ItemBody.ofJson(body, contentType);
     }
 
     /** Takes the value for the field with that number, or throws a {@link Problem}. */

@@ -1,8 +1,10 @@
 package clickledger.server.ingest;
 
+import clickledger.server.http.Call;
 import clickledger.server.http.Json;
 import clickledger.server.http.Reply;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,9 +18,12 @@ enum OnRejected {
     /** Fluent Bit takes an answer of over 4,096 bytes for a failure, and that includes a proxy's headers. */
     private static final int ABRIDGED_RESULTS_BYTES = 1500;
 
-    Reply replyWith(WriteAnswer answer) {
-        return this == CONTINUE && answer.retry() == 0
-                ? Reply.of(200, Json.CONTENT_TYPE, Json.write(abridged(answer)))
+    Reply replyWith(WriteAnswer answer, Call call) {
+        if (this == CONTINUE && answer.retry() == 0) {
+            return Reply.of(200, Json.CONTENT_TYPE, Json.write(abridged(answer)));
+        }
+        return !answer.results().isEmpty() && PackedClicks.isNamedBy(call.header(HttpHeaderNames.CONTENT_TYPE))
+                ? Reply.json(answer.httpStatus(), GroupedAnswer.of(answer))
                 : Reply.of(answer.httpStatus(), Json.CONTENT_TYPE, answer.toJson());
     }
 

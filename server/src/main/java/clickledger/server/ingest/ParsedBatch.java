@@ -63,7 +63,7 @@ final class ParsedBatch<P extends ItemGroup> {
     /** Gives the next position to the item that was read last, or to its fault. */
     void add(@Nullable String fault) {
         if (items == maxItems) {
-            throw Problem.tooLarge("the request has more than the limit of " + maxItems + " items");
+            throw tooManyItems(maxItems);
         }
         if (fault == null) {
             reader.addTo(partFor(map.clickShardOfKey(reader.key()).index()), items);
@@ -78,6 +78,10 @@ final class ParsedBatch<P extends ItemGroup> {
                     "over " + MAX_ITEMS + " items are invalid, so nothing was stored. Item " + items + ": " + fault);
         }
         items++;
+    }
+
+    static Problem tooManyItems(int maxItems) {
+        return Problem.tooLarge("the request has more than the limit of " + maxItems + " items");
     }
 
     void clear() {

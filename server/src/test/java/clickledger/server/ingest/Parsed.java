@@ -1,7 +1,11 @@
 package clickledger.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.PackedBody;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ShardMap;
@@ -19,17 +23,47 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
     }
 
     static Parsed of(byte[] body, BodyFormat format) {
-        ParsedBatch<ClickPart> batch =
-                new ParsedBatch<>(new ClickReader("USD", new KnownLayouts()), ShardMap.initial(3, 1), body.length);
-        // A body's array may be longer than it, and hold the rest of an earlier one.
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader(), ShardMap.initial(3, 1), body.length);
+        BatchParser.parse(inUsedArray(body), format, batch);
+        return of(batch);
+    }
+
+    static Parsed ofPacked(byte[] body) {
+        return of(unpack(body));
+    }
+
+    static List<StoreAttempts> messagesOf(byte[] packed) {
+        return unpack(packed).parts().stream()
+                .map(routed -> ClickPart.join(List.of(routed.part())))
+                .toList();
+    }
+
+    private static ParsedBatch<ClickPart> unpack(byte[] packed) {
+        ClickReader reader = reader();
+        ItemBody body = reader.open(inUsedArray(packed), PackedBody.MEDIA_TYPE);
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader, ShardMap.initial(3, 1), body.jsonBytes());
+        body.readInto(batch);
+        return batch;
+    }
+
+    private static ClickReader reader() {
+        return new ClickReader("USD", new KnownLayouts());
+    }
+
+    /** A body's array may be longer than it, and hold the rest of an earlier one. */
+    private static Bytes inUsedArray(byte[] body) {
         byte[] stale = ("]\n" + TestClient.click("stale")).getBytes(UTF_8);
         byte[] array = Arrays.copyOf(body, body.length + stale.length);
         System.arraycopy(stale, 0, array, body.length, stale.length);
-        BatchParser.parse(new Bytes(array, body.length), format, batch);
+        return new Bytes(array, body.length);
+    }
+
+    private static Parsed of(ParsedBatch<ClickPart> batch) {
         Parsed parsed = new Parsed(new TreeMap<>(), new TreeMap<>(), batch.items());
         for (ParsedBatch.Routed<ClickPart> routed : batch.parts()) {
-            AttemptRows rows =
-                    new AttemptRows(ClickPart.join(List.of(routed.part())).rows());
+            StoreAttempts message = ClickPart.join(List.of(routed.part()));
+            AttemptRows rows = new AttemptRows(message.rows());
+            assertThat(message.digest()).isEqualTo(EntryDigest.of(rows.again()));
             for (int item = 0; rows.next(); item++) {
                 parsed.attempts.put(routed.part().indexOf(item), rows.toAttempt());
             }

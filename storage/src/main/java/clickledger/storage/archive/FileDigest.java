@@ -6,7 +6,6 @@ import static clickledger.storage.archive.ParquetLayout.PAGE_ROWS;
 import clickledger.blocks.Digests;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveNames;
-import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import java.util.List;
@@ -84,7 +83,7 @@ final class FileDigest {
         int inGroup = firstRow % GROUP_ROWS;
         if (column.name().equals("position")) {
             for (int i = 0; i < values; i++) {
-                weights[inGroup + i] = RowsDigest.weight(codes[i]);
+                weights[inGroup + i] = Digests.weight(codes[i]);
             }
         } else if (page.hasNulls()) {
             addAmongNulls(Digests.code(column.name()), page, firstRow);

@@ -3,7 +3,6 @@ package clickledger.storage.archive;
 import clickledger.blocks.Digests;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.EntryDigest;
-import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
@@ -54,7 +53,7 @@ final class ArchiveBenchmark {
                 .toList();
         Packed packed = new Packed(AttemptRows.pack(rows));
         long stamps = IntStream.range(0, ROWS)
-                .mapToLong(row -> Digests.ofValue(Digests.code("stamp_ms"), stampMs(row)) * RowsDigest.weight(row))
+                .mapToLong(row -> Digests.ofValue(Digests.code("stamp_ms"), stampMs(row)) * Digests.weight(row))
                 .sum();
         ParquetArchive format = new ParquetArchive();
         try (DiskFileStore store = new DiskFileStore(Path.of(args[0]))) {

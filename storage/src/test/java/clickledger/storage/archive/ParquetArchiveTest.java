@@ -137,9 +137,9 @@ class ParquetArchiveTest {
                 new AttemptRows(AttemptRows.pack(rows.stream().map(Row::attempt).toList())));
         long stamps = rows.stream()
                 .mapToLong(row ->
-                        Digests.ofValue(Digests.code("stamp_ms"), row.stampMs()) * RowsDigest.weight(row.position()))
+                        Digests.ofValue(Digests.code("stamp_ms"), row.stampMs()) * Digests.weight(row.position()))
                 .sum();
-        return stamps + entry.sum() * RowsDigest.weight(rows.getFirst().position()) + 2 * entry.indexedSum();
+        return stamps + entry.sum() * Digests.weight(rows.getFirst().position()) + 2 * entry.indexedSum();
     }
 
     @Test

@@ -2,7 +2,7 @@ package clickledger.core.clicks.archive;
 
 import static clickledger.blocks.Digests.code;
 import static clickledger.blocks.Digests.ofValue;
-import static clickledger.core.clicks.archive.RowsDigest.weight;
+import static clickledger.blocks.Digests.weight;
 
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;

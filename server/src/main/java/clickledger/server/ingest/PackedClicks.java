@@ -1,0 +1,78 @@
+package clickledger.server.ingest;
+
+import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickRow;
+import clickledger.blocks.MalformedBodyException;
+import clickledger.blocks.PackedBody;
+import clickledger.server.http.Bytes;
+import clickledger.server.http.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clicks that their sender has packed. They are unpacked, and go the way of those that came as JSON, so no byte of a sender's reaches a log.
+ * A row that is not plainly sound is read from its JSON, and so gets that JSON's answer.
+ */
+final class PackedClicks implements ItemBody {
+    /** As for JSON itself. */
+    private static final int MAX_JSON_BYTES = 16 << 20;
+
+    private final Bytes bytes;
+    private final PackedBody body;
+    private final ClickReader reader;
+
+    PackedClicks(Bytes bytes, ClickReader reader) {
+        this.bytes = bytes;
+        this.reader = reader;
+        try {
+            body = new PackedBody(bytes.array(), bytes.length(), reader.maxItems());
+        } catch (MalformedBodyException e) {
+            throw refusal(e);
+        }
+        if (body.items() > reader.maxItems()) {
+            throw ParsedBatch.tooManyItems(reader.maxItems());
+        }
+        if (body.jsonBytes() > MAX_JSON_BYTES) {
+            throw Problem.tooLarge(
+                    "as JSON the body would have about " + body.jsonBytes() + " bytes; the limit is " + MAX_JSON_BYTES);
+        }
+    }
+
+    static boolean isNamedBy(@Nullable String contentType) {
+        return PackedBody.MEDIA_TYPE.equals(BodyFormat.mediaTypeOf(contentType));
+    }
+
+    @Override
+    public int jsonBytes() {
+        return (int) body.jsonBytes();
+    }
+
+    @Override
+    public void readInto(ParsedBatch<?> batch) {
+        try {
+            body.read(new PackedBody.Items() {
+                @Override
+                public void click(ClickRow row, long digest) {
+                    if (reader.takeIfSound(row, digest)) {
+                        batch.add(null);
+                    } else {
+                        ByteWriter json = new ByteWriter(2 * ClickRow.OTHER_JSON_BYTES);
+                        row.writeJson(json);
+                        BatchParser.parseOne(new Bytes(json.array(), json.size()), 0, batch);
+                    }
+                }
+
+                @Override
+                public void json(int start, int end) {
+                    BatchParser.parseOne(new Bytes(bytes.array(), end), start, batch);
+                }
+            });
+        } catch (MalformedBodyException e) {
+            throw refusal(e);
+        }
+    }
+
+    private static Problem refusal(MalformedBodyException fault) {
+        String detail = "nothing of the packed body was stored, since " + fault.getMessage();
+        return fault.mayBeNewer() ? Problem.unsupported(detail) : Problem.invalid(detail);
+    }
+}
