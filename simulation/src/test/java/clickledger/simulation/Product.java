@@ -18,6 +18,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
 import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Layout;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
@@ -49,9 +50,18 @@ final class Product {
     }
 
     static Replica.Factory replicas(ArchiveFormat archive) {
+        return replicas(archive, MAX_OUTBOX_BYTES);
+    }
+
+    /** For tests that time clicks. The usual outbox is full after two batches, and then refuses them until a ledger's next round. */
+    static Replica.Factory replicasWithRealOutbox() {
+        return replicas(new ParquetArchive(), ClickShard.DEFAULT_MAX_OUTBOX_BYTES);
+    }
+
+    private static Replica.Factory replicas(ArchiveFormat archive, long outboxBytes) {
         Replica.Factory ledger = LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY);
         return (context, checkpoint) -> switch (context.shard().kind()) {
-            case CLICK -> clicks(context.node(), archive).open(context, checkpoint);
+            case CLICK -> clicks(context.node(), archive, outboxBytes).open(context, checkpoint);
             case LEDGER -> ledger.open(context, checkpoint);
             case CONTROL -> new ControlReplica(context, checkpoint);
         };
@@ -133,17 +143,25 @@ final class Product {
     }
 
     static World worldOfLists(Scheduler scheduler, ClusterSpec spec, int nodes, Replica.Factory lists) {
-        Replica.Factory replicas = withRoster(lists, World.founding(spec, nodes));
-        return new World(scheduler, spec, nodes, (context, checkpoint) -> replicas.open(context, checkpoint));
+        return worldOfLists(scheduler, spec, Layout.oneSite(nodes), lists);
+    }
+
+    static World worldOfLists(Scheduler scheduler, ClusterSpec spec, Layout layout, Replica.Factory lists) {
+        Replica.Factory replicas = withRoster(lists, World.founding(spec, layout));
+        return new World(scheduler, spec, layout, (context, checkpoint) -> replicas.open(context, checkpoint));
     }
 
     static ClickShard.Builder clicks(int node, ArchiveFormat archive) {
+        return clicks(node, archive, MAX_OUTBOX_BYTES);
+    }
+
+    private static ClickShard.Builder clicks(int node, ArchiveFormat archive, long outboxBytes) {
         long idBytes = ID_MEMORY_BYTES[node % ID_MEMORY_BYTES.length];
         return new ClickShard.Builder(
                 SegmentedIdIndex.factory(
                         () -> idBytes, () -> idBytes / 8, new TableShape(TABLE_PART_LINES, node % 2, 2)),
                 RunVerdictStore.FACTORY,
                 archive,
-                MAX_OUTBOX_BYTES);
+                outboxBytes);
     }
 }

@@ -19,6 +19,7 @@ class SampleTest {
         return Stream.of(
                 sample("faults", seed -> new Schedule(seed).run()),
                 sample("backfills", seed -> new Schedule(seed).withBackfills().run()),
+                sample("regions", RegionsTest::runWithFaults),
                 sample("growth", seed -> GrowthTest.run(seed, UnaryOperator.identity())),
                 sample("bad links", seed -> new BadLinkSchedule(seed).run()),
                 sample("consensus", seed -> new ConsensusSchedule(seed).run()),

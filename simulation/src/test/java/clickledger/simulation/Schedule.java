@@ -63,7 +63,7 @@ final class Schedule {
         scheduler = new Scheduler(seed);
         random = scheduler.random();
         miscounting = setup.miscounting();
-        world = new World(scheduler, setup.spec(), setup.nodes(), Product.compared(tamper.apply(setup.replicas())));
+        world = new World(scheduler, setup.spec(), setup.layout(), Product.compared(tamper.apply(setup.replicas())));
         world.serveNodeRequests(new ModelRecount(world, archive));
         time = new Timekeeper(world);
         writers = new Writers(world);

@@ -3,6 +3,7 @@ package clickledger.simulation;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Replica;
+import clickledger.simulation.world.Layout;
 import clickledger.simulation.world.World;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -15,7 +16,7 @@ import java.util.SplittableRandom;
  * @param miscounting whether the fast path is made to err, so that sealing has to adjust
  * @param clickIds how many ids the clients use; the fewer, the more duplicates and verdicts meet
  */
-record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
+record Setup(ClusterSpec spec, Layout layout, boolean miscounting, int clickIds) {
     /** Two days before New York's clocks go back. */
     private static final long CREATED_MS = Instant.parse("2027-11-05T12:00:00Z").toEpochMilli();
 
@@ -23,6 +24,10 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
             BillingCalendar.of(ZoneId.of("UTC"), 22_500_000, CREATED_MS),
             BillingCalendar.of(ZoneId.of("America/New_York"), 22_500_000, CREATED_MS),
             BillingCalendar.of(ZoneId.of("Asia/Kolkata"), 600_000, CREATED_MS));
+
+    Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
+        this(spec, Layout.oneSite(nodes), miscounting, clickIds);
+    }
 
     static Setup draw(long seed) {
         SplittableRandom random = new SplittableRandom(seed).split();
@@ -79,7 +84,15 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
     }
 
     Setup withSpec(ClusterSpec other) {
-        return new Setup(other, nodes, miscounting, clickIds);
+        return new Setup(other, layout, miscounting, clickIds);
+    }
+
+    Setup in(Layout other) {
+        return new Setup(spec, other, miscounting, clickIds);
+    }
+
+    int nodes() {
+        return layout.zones().size();
     }
 
     Replica.Factory replicas() {
@@ -87,7 +100,7 @@ record Setup(ClusterSpec spec, int nodes, boolean miscounting, int clickIds) {
     }
 
     Replica.Factory soundReplicas() {
-        return Product.withRoster(Product.replicas(), World.founding(spec, nodes));
+        return Product.withRoster(Product.replicas(), World.founding(spec, layout));
     }
 
     private static <T> T pick(SplittableRandom random, List<T> from) {

@@ -312,8 +312,9 @@ public final class Inheritance {
                 .map(Map.Entry::getKey)
                 .filter(node -> !own.services().peers().avoided().contains(node))
                 .toList();
-        return able.isEmpty() || replicas.containsKey(self)
+        List<Integer> near = own.services().peers().roundTrips().nearest(able);
+        return near.isEmpty() || replicas.containsKey(self)
                 ? self
-                : able.get(Math.floorMod(self + file.crc32c(), able.size()));
+                : near.get(Math.floorMod(self + file.crc32c(), near.size()));
     }
 }

@@ -58,7 +58,7 @@ public final class NodeHealth {
         this.machine = machine;
         this.transport = transport;
         this.peers = peers;
-        probes = new Probes(machine.loop(), transport, peers.avoided());
+        probes = new Probes(machine.loop(), transport, peers);
         disk = new DiskTimes(machine);
         slowness = new Slowness(marginMs);
         this.copies = copies;

@@ -1,7 +1,9 @@
 package clickledger.cluster.health;
 
+import clickledger.cluster.config.Member;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.net.AvoidedNodes;
+import clickledger.cluster.net.Peers;
 import clickledger.cluster.net.Transport;
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
@@ -9,6 +11,7 @@ import clickledger.core.replica.Futures;
 import clickledger.core.replica.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +47,7 @@ final class Probes {
 
     private final NodeLoop loop;
     private final Transport transport;
+    private final Peers peers;
     private final AvoidedNodes avoided;
     private final Map<Integer, Link> links = new TreeMap<>();
     private long ownDiskMs;
@@ -90,6 +94,7 @@ final class Probes {
         // Of the last one.
         long lastWorstMs;
         long lastBestMs;
+        long distanceMs;
         long usualMs = UNKNOWN;
         long usualBestMs;
 
@@ -110,10 +115,11 @@ final class Probes {
         }
     }
 
-    Probes(NodeLoop loop, Transport transport, AvoidedNodes avoided) {
+    Probes(NodeLoop loop, Transport transport, Peers peers) {
         this.loop = loop;
         this.transport = transport;
-        this.avoided = avoided;
+        this.peers = peers;
+        avoided = peers.avoided();
         hurryUntilMs = loop.elapsedMs();
         transport.serve(Probe.class, (from, probe) -> CompletableFuture.supplyAsync(() -> answer(from, probe), loop));
     }
@@ -141,6 +147,7 @@ final class Probes {
         for (Link link : links.values()) {
             link.lastWorstMs = Math.max(link.worstMs, link.awaitsAnswer ? nowMs - link.sentMs : 0);
             link.lastBestMs = Math.min(link.bestMs, link.lastWorstMs);
+            link.distanceMs = peers.roundTrips().leastMs(link.node);
             link.heard = nowMs - link.heardMs > TIMEOUT_MS ? null : link.heard;
         }
         List<Slowness.Witness> witnesses = links.values().stream()
@@ -153,7 +160,10 @@ final class Probes {
                                 word.usualMs(),
                                 word.usualBestMs(),
                                 word.diskMs(),
-                                word.coreWaitMs()));
+                                word.coreWaitMs(),
+                                // A node that was slow from its start has seen nothing better, but its peer may have.
+                                Math.min(link.distanceMs, word.usualBestMs()),
+                                otherZoneOf(link.node)));
                     }
                 })
                 .toList();
@@ -187,10 +197,20 @@ final class Probes {
                 .findFirst();
     }
 
+    private @Nullable String otherZoneOf(int node) {
+        Optional<String> own = peers.directory().find(peers.self()).map(Member::zone);
+        return peers.directory()
+                .find(node)
+                .map(Member::zone)
+                .filter(zone -> !own.equals(Optional.of(zone)))
+                .orElse(null);
+    }
+
+    /** What a middling one of the other links would have taken, were it as long as the judged one. */
     private long middlingBeside(Link judged, ToLongFunction<Link> time) {
         long[] others = links.values().stream()
                 .filter(link -> link.node != judged.node && !isSlow(link))
-                .mapToLong(time)
+                .mapToLong(link -> judged.distanceMs + Math.max(0, time.applyAsLong(link) - link.distanceMs))
                 .sorted()
                 .toArray();
         // A slow node must match the better of two, or another for which the minority has no room would clear it.

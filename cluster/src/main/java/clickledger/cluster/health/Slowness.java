@@ -40,12 +40,35 @@ final class Slowness {
      *
      * @param worstMs the longest round trip between it and this node
      * @param bestMs the shortest
-     * @param usualMs the longest between it and a middling one of its other peers
+     * @param usualMs the longest between it and a middling one of its other peers, if that were as far away as this node
      * @param usualBestMs the shortest
      * @param diskMs how long its own disk takes
      * @param coreWaitMs how long 10 ms of its own work wait for a core
+     * @param distanceMs how much of each round trip the distance explains
+     * @param otherZone its zone, or null if that is this node's
      */
-    record Witness(long worstMs, long bestMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs) {}
+    record Witness(
+            long worstMs,
+            long bestMs,
+            long usualMs,
+            long usualBestMs,
+            long diskMs,
+            long coreWaitMs,
+            long distanceMs,
+            @Nullable String otherZone) {
+        /** Without the distance. A long way also jitters, and its route may change a little. */
+        Witness fromNearby() {
+            return new Witness(
+                    worstMs - distanceMs - distanceMs / 2,
+                    bestMs - distanceMs - distanceMs / 4,
+                    usualMs - distanceMs,
+                    usualBestMs - distanceMs,
+                    diskMs,
+                    coreWaitMs,
+                    0,
+                    otherZone);
+        }
+    }
 
     /**
      * All that is known of a round.
@@ -132,12 +155,13 @@ final class Slowness {
                     "other programs leave it short of CPU (10 ms of work wait " + round.coreWaitMs()
                             + " ms for a core, and on the others " + median(all, Witness::coreWaitMs) + ")");
         }
-        boolean pausesMore = isLate(round.pauseMs(), median(all, Witness::usualMs));
+        boolean pausesMore = isLate(
+                round.pauseMs(), median(all, witness -> witness.fromNearby().usualMs()));
         // Work explains only the waits for a core, and the node's own timer shows how long one takes.
         long oneWaitMs = round.overworked() ? round.pauseMs() : 0;
         long excusedMs = CORE_WAITS_OF_A_PROBE * oneWaitMs;
         // The shortest times show a delay also where all nodes are busy, and their longest ones hide it.
-        if (most(all, witness -> isLate(witness.bestMs() - excusedMs, witness.usualBestMs())) && !pausesMore) {
+        if (mostWays(all, witness -> isLate(witness.bestMs() - excusedMs, witness.usualBestMs())) && !pausesMore) {
             return new Finding(
                     Cause.DELAY,
                     "its network has a delay" + times("at least", all, Witness::bestMs, Witness::usualBestMs));
@@ -148,9 +172,12 @@ final class Slowness {
                         && isLate(witness.worstMs() - excusedMs, witness.usualMs())
                 : witness ->
                         isLate(witness.worstMs(), witness.usualMs()) || isLate(witness.bestMs(), witness.usualBestMs());
-        if (most(all, answersLate)) {
+        if (mostWays(all, answersLate)) {
             String times = times("up to", all, Witness::worstMs, Witness::usualMs);
-            return pausesMore || FACTOR * round.pauseMs() >= median(all, Witness::worstMs)
+            return pausesMore
+                            || FACTOR * round.pauseMs()
+                                    >= median(
+                                            all, witness -> witness.fromNearby().worstMs())
                     ? new Finding(Cause.PAUSES, "it pauses, or is short of CPU" + times)
                     : new Finding(Cause.LOSS, "its network loses or holds up packets" + times);
         }
@@ -174,6 +201,18 @@ final class Slowness {
 
     private static boolean most(List<Witness> all, Predicate<Witness> agrees) {
         return Stalls.isMost(all.stream().filter(agrees).count(), all.size());
+    }
+
+    /** If only one other zone finds the round trips late, and a witness elsewhere doesn't, the link to that zone is at fault. */
+    private static boolean mostWays(List<Witness> all, Predicate<Witness> isLate) {
+        List<Witness> late =
+                all.stream().map(Witness::fromNearby).filter(isLate).toList();
+        if (!Stalls.isMost(late.size(), all.size())) {
+            return false;
+        }
+        String zone = late.getFirst().otherZone();
+        Predicate<Witness> isThere = witness -> zone != null && zone.equals(witness.otherZone());
+        return !late.stream().allMatch(isThere) || all.stream().allMatch(isThere);
     }
 
     private static long median(List<Witness> all, ToLongFunction<Witness> figure) {

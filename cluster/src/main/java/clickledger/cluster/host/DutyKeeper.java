@@ -44,6 +44,9 @@ final class DutyKeeper {
     /** A follower that applies nothing for so long has another warm, well before it stops serving. */
     private static final long RELIEF_MS = 1500;
 
+    /** Beyond what storing costs, a lead takes about three times the CPU of a follower that computes. */
+    private static final long LOAD_OF_A_LEAD = 3;
+
     private static final long ASK_AGAIN_MS = 500;
     private static final long SUCCESSOR_POLL_MS = 5;
 
@@ -346,7 +349,8 @@ final class DutyKeeper {
         long load = view.replicas().stream()
                 .filter(other ->
                         other.shard().kind() == shard.kind() && !other.shard().equals(shard) && !other.storing())
-                .count();
+                .mapToLong(other -> other.leading() ? LOAD_OF_A_LEAD : 1)
+                .sum();
         return new FollowerChoice.Follower(
                 node,
                 isAvoided(node) ? FollowerChoice.Health.AVOIDED : FollowerChoice.Health.SOUND,
@@ -355,13 +359,15 @@ final class DutyKeeper {
                 load);
     }
 
-    /** If the leader falls silent, those that can lead stand first. Ledgers go round the other way, or one node would win all of its leads. */
+    /** If the leader falls silent, those that can lead stand first, and of them the near ones. Ledgers go round the other way, or one node would win all of its leads. */
     private void takeTurn(RaftMember member, List<Integer> voters, Map<Integer, ReplicaReport> reports) {
         services.peers().leader(shard).ifPresent(leader -> {
             List<Integer> ring = inTurnAfter(leader, voters).toList();
             List<Integer> order = shard.kind() == ShardId.Kind.LEDGER ? ring.reversed() : ring;
+            List<Integer> near = services.nearVoters(shard, voters);
             int turn = order.stream()
-                    .sorted(Comparator.comparingInt(node -> readinessOf(reports.get(node))))
+                    .sorted(Comparator.comparingInt((Integer node) -> readinessOf(reports.get(node)))
+                            .thenComparing(node -> !near.contains(node)))
                     .toList()
                     .indexOf(services.self());
             member.timing().setTurns(byPlace -> turn < 0 ? byPlace : turn);

@@ -13,10 +13,12 @@ import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.net.Peers;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.cluster.net.Transport;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import java.util.List;
 import java.util.Map;
 
 /** What all the replicas of a node share. */
@@ -54,6 +56,18 @@ record HostServices(
 
     ShardMap shardMap() {
         return peers.directory().shardMap().orElseGet(config.spec()::initialMap);
+    }
+
+    /** Those of the shard's voters that should lead it, for being near a majority. In one site all are. */
+    List<Integer> nearVoters(ShardId shard, List<Integer> voters) {
+        return peers.roundTrips()
+                .nearestToMajority(
+                        voters,
+                        node -> {
+                            ReplicaReport report = peers.replica(node, shard);
+                            return report != null && report.serving();
+                        },
+                        node -> !peers.avoided().contains(node));
     }
 
     int self() {

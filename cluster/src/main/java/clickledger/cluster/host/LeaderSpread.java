@@ -16,8 +16,8 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
- * Evens out the leaders of each kind of shard over the nodes. A lead moves if that narrows a gap, or if it goes
- * {@link Homes home} and widens none. So moves always come to an end. A node that is avoided gives all its leads
+ * Evens out the leaders of each kind of shard over the nodes that are near a majority. A lead moves to one of those if it leaves a far
+ * node, if that narrows a gap, or if it goes {@link Homes home} and widens none. So moves always come to an end. A node that is avoided gives all its leads
  * at once to those that aren't, and gets none. It runs on the node's loop.
  */
 final class LeaderSpread {
@@ -85,6 +85,8 @@ final class LeaderSpread {
         long own = leads.getOrDefault(services.self(), 0L);
         List<MemberId> ready = leadership.successors(0);
         moves.values().removeIf(made -> nowMs - made.atMs() > 4 * made.waitMs());
+        List<Integer> near = nearVoters(shard);
+        boolean isFar = !near.contains(services.self());
         List<MemberId> longFit = fitFor(leadership, MIN_FIT_MS + HOME_FIRST_MS);
         Optional<MemberId> wanted = fitFor(leadership, avoided ? 0 : MIN_FIT_MS).stream()
                 .filter(peer -> {
@@ -92,8 +94,10 @@ final class LeaderSpread {
                     return last == null || nowMs - last.atMs() >= last.waitMs();
                 })
                 .filter(peer -> !leadership.isAvoided(peer))
-                .filter(peer ->
-                        avoided || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer.node()) ? 1 : 2))
+                .filter(peer -> avoided || near.contains(peer.node()))
+                .filter(peer -> avoided
+                        || isFar
+                        || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer.node()) ? 1 : 2))
                 .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer.node()))
                 .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
                         .thenComparing(bestFirst(shard, leadership)));
@@ -136,7 +140,9 @@ final class LeaderSpread {
         for (ShardId.Kind kind : ShardId.Kind.values()) {
             leads(kind).forEach((node, count) -> allLeads.merge(node, count, Long::sum));
         }
+        List<Integer> near = nearVoters(shard);
         return Comparator.comparing((MemberId peer) -> !settled.contains(peer))
+                .thenComparing(peer -> !near.contains(peer.node()))
                 .thenComparing(peer -> leads.getOrDefault(peer.node(), 0L))
                 .thenComparing(peer -> !isHome(shard, peer.node()))
                 .thenComparing(peer -> allLeads.getOrDefault(peer.node(), 0L));
@@ -160,6 +166,7 @@ final class LeaderSpread {
                 }
             }
         }
+        voters.replaceAll(services::nearVoters);
         return homesByKind
                 .compute(
                         shard.kind(),
@@ -167,6 +174,14 @@ final class LeaderSpread {
                                 ? known
                                 : new Homes(voters, services.placement()::nodes))
                 .isHome(shard, home);
+    }
+
+    /** By the voters that this node's replica has last told. */
+    private List<Integer> nearVoters(ShardId shard) {
+        ReplicaReport own = services.peers().replica(services.self(), shard);
+        return own == null || !own.voters().contains(services.self())
+                ? List.of(services.self())
+                : services.nearVoters(shard, own.voters());
     }
 
     private boolean isPassing(ShardId shard) {

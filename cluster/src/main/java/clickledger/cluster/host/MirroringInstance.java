@@ -26,6 +26,7 @@ record MirroringInstance(ReplicaInstance run, StoringReplica replica, Replica.Fa
                 .filter(node -> node != services.self())
                 .sorted(Comparator.comparing(
                                 (Integer node) -> services.peers().avoided().contains(node))
+                        .thenComparing(services.peers().roundTrips().nearestFirst())
                         .thenComparing(node -> node == leader))
                 .toList();
     }

@@ -30,7 +30,7 @@ public final class FollowerChoice {
      *
      * @param computes also while it warms
      * @param sharesZone with the leader, so that one outage would take both
-     * @param load how many other shards of this kind its node computes
+     * @param load how many other shards of this kind its node computes, where a lead counts for several
      */
     public record Follower(int node, Health health, boolean computes, boolean sharesZone, long load) {}
 

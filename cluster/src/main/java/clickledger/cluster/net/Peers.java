@@ -7,6 +7,7 @@ import clickledger.cluster.time.ClockReading;
 import clickledger.cluster.time.ClockStatus;
 import clickledger.cluster.time.NodeClock;
 import clickledger.core.io.Format;
+import clickledger.core.io.FormatGate;
 import clickledger.core.io.Since;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
@@ -46,6 +47,7 @@ public final class Peers {
     private final Rounds rounds;
     private final DistantLeaders distantLeaders = new DistantLeaders();
     private final Distance distance = new Distance(TIMEOUT_MS);
+    private final RoundTrips roundTrips;
     private final AvoidedNodes avoided = new AvoidedNodes();
     private final long bootId;
     private final Map<Integer, Heartbeat> latest = new ConcurrentHashMap<>();
@@ -95,6 +97,7 @@ public final class Peers {
      * Sent to each peer, which answers with its own.
      *
      * @param clicksFail ignored. Only nodes of 0.4.1 set it
+     * @param trips null if no other node is far from it
      */
     @Format("net.heartbeat")
     record Heartbeat(
@@ -104,7 +107,8 @@ public final class Peers {
             boolean started,
             List<ReplicaReport> replicas,
             @Since(3) AvoidedNodes.@Nullable Why avoid,
-            @Since(4) boolean clicksFail)
+            @Since(4) boolean clicksFail,
+            @Since(5) @Nullable List<RoundTrips.Trip> trips)
             implements Request<Heartbeat> {
         @Override
         public Lane lane() {
@@ -119,6 +123,7 @@ public final class Peers {
         loop = machine.loop();
         bootId = machine.random().nextLong();
         rounds = new Rounds(transport.self());
+        roundTrips = new RoundTrips(transport.self());
         transport.serve(Heartbeat.class, (from, heartbeat) -> {
             if (!isUp(from)) {
                 rounds.include(from);
@@ -270,6 +275,10 @@ public final class Peers {
         return distance.allowanceMs();
     }
 
+    public RoundTrips roundTrips() {
+        return roundTrips;
+    }
+
     public void onLeadersChanged(Runnable listener) {
         leaderListeners.add(listener);
     }
@@ -334,7 +343,9 @@ public final class Peers {
             }
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
-                distance.answered(node, loop.elapsedMs() - sentMs);
+                long tookMs = loop.elapsedMs() - sentMs;
+                distance.answered(node, tookMs);
+                directory.find(node).ifPresent(member -> roundTrips.answered(member, tookMs));
                 note(node, answer);
             } else {
                 distance.failed(node);
@@ -364,7 +375,10 @@ public final class Peers {
     private synchronized Heartbeat ownHeartbeat() {
         ReplicaHost own = host;
         List<ReplicaReport> reports = own == null ? List.of() : own.reports();
-        return new Heartbeat(bootId, ++sequence, clock.reading(), own != null, reports, wish, false);
+        List<RoundTrips.Trip> trips =
+                directory.allows(FormatGate.ROUND_TRIPS) ? roundTrips.own(directory.members()) : List.of();
+        return new Heartbeat(
+                bootId, ++sequence, clock.reading(), own != null, reports, wish, false, trips.isEmpty() ? null : trips);
     }
 
     private void note(int node, Heartbeat heartbeat) {
@@ -376,6 +390,7 @@ public final class Peers {
             }
             claimsChanged[0] = known == null || !claims(known).equals(claims(heartbeat));
             hosted.put(node, new Hosted(heartbeat));
+            roundTrips.heard(node, Objects.requireNonNullElse(heartbeat.trips(), List.of()));
             return heartbeat;
         });
         if (claimsChanged[0]) {

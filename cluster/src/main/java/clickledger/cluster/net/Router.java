@@ -138,6 +138,7 @@ public final class Router implements Shards {
         return peers.replicas(shard).entrySet().stream()
                 .filter(replica -> wanted.test(replica.getValue()))
                 .map(Map.Entry::getKey)
+                .sorted(peers.roundTrips().nearestFirst())
                 .toList();
     }
 

@@ -44,6 +44,21 @@ class MinorityTest {
     }
 
     @Test
+    void twoTwoAndOneSurviveAnyZoneInEveryOrder() {
+        for (int digits = 0; digits < 243; digits++) {
+            String zones = Integer.toString(243 + digits, 3).substring(1);
+            if ("012"
+                    .chars()
+                    .allMatch(
+                            zone -> zones.chars().filter(other -> other == zone).count() <= 2)) {
+                assertThat(survives(zones, define(zones).replicas()))
+                        .isEqualTo("the loss of any 2 of 5 nodes, or of any one zone");
+                assertThat(survives(zones, 3)).startsWith("the loss of any 1 of 5 nodes, or of any one zone");
+            }
+        }
+    }
+
+    @Test
     void aMinorityOfZonesMayHoldMostNodes() {
         assertThat(survives("aabbccdde", 9)).endsWith("any 2 zones");
         assertThat(survives("aabbcde", 7)).endsWith("any one zone");

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SlownessTest {
     private static final long MARGIN_MS = 15;
-    private static final Witness CONTENT = new Witness(2, 1, 2, 1, 1, 1);
+    private static final Witness CONTENT = witness(2, 1, 2, 1, 1, 1);
     private static final Round GOOD = round(CONTENT, 1, 0, false);
 
     private final Slowness slowness = new Slowness(MARGIN_MS);
@@ -38,8 +38,8 @@ class SlownessTest {
             judged.take(new Round(
                     IntStream.range(0, witnesses)
                             .mapToObj(i -> i < wrong
-                                    ? new Witness(random.nextInt(2000), random.nextInt(50), random.nextInt(5), 0, 0, 0)
-                                    : new Witness(2, 1, 2, 1, 30, 30))
+                                    ? witness(random.nextInt(2000), random.nextInt(50), random.nextInt(5), 0, 0, 0)
+                                    : witness(2, 1, 2, 1, 30, 30))
                             .toList(),
                     30,
                     30,
@@ -55,7 +55,7 @@ class SlownessTest {
             int levelMs = 1 + random.nextInt(1000);
             judged.take(new Round(
                     IntStream.range(0, 4)
-                            .mapToObj(_ -> new Witness(
+                            .mapToObj(_ -> witness(
                                     random.nextInt(levelMs, 3 * levelMs),
                                     levelMs,
                                     random.nextInt(levelMs, 3 * levelMs),
@@ -76,7 +76,7 @@ class SlownessTest {
     void aNodeThatIsLateByItsOwnWorkIsNotSlow() {
         forSeeds((random, judged) -> {
             int pauseMs = random.nextInt(1000);
-            Witness each = new Witness(3L * pauseMs + random.nextInt(100), random.nextInt(3 * pauseMs + 1), 2, 1, 1, 1);
+            Witness each = witness(3L * pauseMs + random.nextInt(100), random.nextInt(3 * pauseMs + 1), 2, 1, 1, 1);
             judged.take(new Round(Collections.nCopies(4, each), 2L * pauseMs, pauseMs, pauseMs, true, null));
         });
     }
@@ -84,21 +84,21 @@ class SlownessTest {
     /** The times are from five real nodes with one full core each. */
     @Test
     void workIsNoExcuseForASlowDisk() {
-        assertThat(msUntil(true, round(new Witness(38, 5, 34, 2, 9, 1), 92, 11, true)))
+        assertThat(msUntil(true, round(witness(38, 5, 34, 2, 9, 1), 92, 11, true)))
                 .isLessThanOrEqualTo(3000);
         assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.DISK);
     }
 
     @Test
     void workIsNoExcuseForLostPackets() {
-        assertThat(msUntil(true, round(new Witness(230, 5, 34, 2, 9, 1), 9, 11, true)))
+        assertThat(msUntil(true, round(witness(230, 5, 34, 2, 9, 1), 9, 11, true)))
                 .isLessThanOrEqualTo(3000);
         assertThat(slowness.verdict().map(Finding::cause)).contains(Cause.LOSS);
     }
 
     @Test
     void workIsNoExcuseForADelayOfTheNetwork() {
-        assertThat(msUntil(true, round(new Witness(90, 51, 40, 1, 1, 1), 1, 4, true)))
+        assertThat(msUntil(true, round(witness(90, 51, 40, 1, 1, 1), 1, 4, true)))
                 .isLessThanOrEqualTo(3000);
     }
 
@@ -166,12 +166,17 @@ class SlownessTest {
     private static Round bad(Cause cause) {
         return switch (cause) {
             case STALL -> new Round(List.of(), 1, 1, 0, false, "a read hangs");
-            case STARVED -> new Round(Collections.nCopies(4, new Witness(70, 4, 25, 3, 9, 3)), 30, 80, 20, false, null);
-            case PAUSES -> round(new Witness(200, 1, 2, 1, 1, 1), 200, 150, false);
-            case DELAY -> round(new Witness(52, 51, 2, 1, 1, 1), 1, 0, false);
-            case LOSS -> round(new Witness(205, 1, 2, 1, 1, 1), 1, 0, false);
+            case STARVED -> new Round(Collections.nCopies(4, witness(70, 4, 25, 3, 9, 3)), 30, 80, 20, false, null);
+            case PAUSES -> round(witness(200, 1, 2, 1, 1, 1), 200, 150, false);
+            case DELAY -> round(witness(52, 51, 2, 1, 1, 1), 1, 0, false);
+            case LOSS -> round(witness(205, 1, 2, 1, 1, 1), 1, 0, false);
             case DISK -> round(CONTENT, 40, 0, false);
         };
+    }
+
+    private static Witness witness(
+            long worstMs, long bestMs, long usualMs, long usualBestMs, long diskMs, long coreWaitMs) {
+        return new Witness(worstMs, bestMs, usualMs, usualBestMs, diskMs, coreWaitMs, 0, null);
     }
 
     private static Round round(Witness each, long diskMs, long pauseMs, boolean overworked) {

@@ -11,6 +11,9 @@ public enum FormatGate {
     /** A replica serves while it builds its table of ids, and says so. Until then it has not caught up before it can lead. */
     SERVING_WHILE_BUILDING(5),
 
+    /** Heartbeats tell how far the nodes are from each other. Until then leads and copies are placed as in one site. */
+    ROUND_TRIPS(5),
+
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
     TICKETS(5),
 

@@ -26,7 +26,7 @@ public interface Shards {
     /** Asks a service of a node that belongs to no replica, once. */
     <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs);
 
-    /** The nodes last heard to run a serving replica of the shard. A hint: never count a majority from it. */
+    /** The nodes last heard to run a serving replica of the shard, the nearest first. A hint: never count a majority from it. */
     List<Integer> servingNodes(ShardId shard);
 
     /** Those of them whose replicas apply the log. The others only store it, and hold the files. */

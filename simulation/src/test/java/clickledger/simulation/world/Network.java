@@ -61,6 +61,7 @@ public final class Network {
     private final Map<Link, Dice> dice = new HashMap<>();
     private double trouble;
     private int distanceMs;
+    private Layout layout = Layout.oneSite(0);
     private long heldUntilMs;
     private long calmSinceMs;
 
@@ -77,6 +78,10 @@ public final class Network {
     /** From now on every message takes so much longer. */
     public void lengthen(int byMs) {
         distanceMs += byMs;
+    }
+
+    public void setDistances(Layout between) {
+        layout = between;
     }
 
     /** All that the node sends takes so much longer, and that share of it waits for TCP to send it again. */
@@ -273,7 +278,7 @@ public final class Network {
             if (impaired != null) {
                 delayMs += impaired.delayMs() + (link.chance(impaired.lossShare()) ? RESEND_MS : 0);
             }
-            scheduler.after(distanceMs + delayMs, arrival);
+            scheduler.after(distanceMs + layout.roundTripMs(from, to) / 2 + delayMs, arrival);
         }
     }
 

@@ -54,6 +54,7 @@ public final class World {
     private final List<NodePart> parts = new ArrayList<>();
     private final Scheduler scheduler;
     private final Replica.Factory replicas;
+    private final Layout layout;
     private final Network network;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Group> groups = new CopyOnWriteArrayList<>();
@@ -70,22 +71,28 @@ public final class World {
     private long skippedMs;
     private long skippedAtMs;
 
-    /** Up to four nodes keep three replicas, and more keep five. */
     public World(Scheduler scheduler, ClusterSpec spec, int nodeCount, Replica.Factory replicas) {
+        this(scheduler, spec, Layout.oneSite(nodeCount), replicas);
+    }
+
+    public World(Scheduler scheduler, ClusterSpec spec, Layout layout, Replica.Factory replicas) {
         Logs.require();
         this.scheduler = scheduler;
         this.replicas = replicas;
         network = new Network(scheduler);
-        definition = define(spec, nodeCount, null);
+        this.layout = layout;
+        network.setDistances(layout);
+        definition = define(spec, layout, null);
         spec.initialMap().allShards().forEach(shard -> groups.add(new Group(this, shard)));
-        IntStream.rangeClosed(1, nodeCount).forEach(id -> nodes.add(new Node(this, id, scheduler.random())));
+        IntStream.rangeClosed(1, layout.zones().size())
+                .forEach(id -> nodes.add(new Node(this, id, scheduler.random())));
         scheduler.after(0, () -> nodes.forEach(Node::start));
         new TimeBounds(this).watch();
     }
 
     /** Before anything has run. */
     public void restore(Restore restore) throws IOException {
-        definition = define(spec(), nodes.size(), new ClusterDefinition.Origin("old", restore.name(), null, null));
+        definition = define(spec(), layout, new ClusterDefinition.Origin("old", restore.name(), null, null));
         for (Node node : nodes) {
             restore.seed(new Seeding(node.config(), node.dataDisk()));
         }
@@ -173,7 +180,15 @@ public final class World {
     }
 
     public static Roster founding(ClusterSpec spec, int nodeCount) {
-        return Roster.founding(define(spec, nodeCount, null));
+        return founding(spec, Layout.oneSite(nodeCount));
+    }
+
+    public static Roster founding(ClusterSpec spec, Layout layout) {
+        return Roster.founding(define(spec, layout, null));
+    }
+
+    public Layout layout() {
+        return layout;
     }
 
     ClusterDefinition definition() {
@@ -321,13 +336,14 @@ public final class World {
         return service;
     }
 
-    private static ClusterDefinition define(ClusterSpec spec, int nodeCount, ClusterDefinition.Origin origin) {
-        List<clickledger.cluster.config.Member> founders = IntStream.rangeClosed(1, nodeCount)
-                .mapToObj(id -> new clickledger.cluster.config.Member(id, "node" + id + ":1", "", "zone" + id))
+    private static ClusterDefinition define(ClusterSpec spec, Layout layout, ClusterDefinition.Origin origin) {
+        List<clickledger.cluster.config.Member> founders = IntStream.rangeClosed(
+                        1, layout.zones().size())
+                .mapToObj(id -> new clickledger.cluster.config.Member(id, "node" + id + ":1", "", layout.zoneOf(id)))
                 .toList();
         return new ClusterDefinition(
                 spec,
-                nodeCount < 5 ? 3 : 5,
+                layout.replicas(),
                 founders,
                 new byte[32],
                 false,

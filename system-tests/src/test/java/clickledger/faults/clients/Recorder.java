@@ -46,6 +46,7 @@ public final class Recorder implements AutoCloseable {
     private final Watcher watcher;
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final Queue<List<Item>> toRepeat = new ConcurrentLinkedQueue<>();
+    private final List<List<Item>> spool = new ArrayList<>();
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
     private final Map<Integer, Long> confirmedSinceNs = new ConcurrentHashMap<>();
@@ -137,6 +138,20 @@ public final class Recorder implements AutoCloseable {
             }
         }
         return outcomes.contains(Outcome.OVERLOADED);
+    }
+
+    /** Makes requests of clicks and keeps them, as a sender does that reaches no majority. */
+    public void spool(int requests) {
+        for (int request = 0; request < requests; request++) {
+            spool.add(workload.nextClicks(WIDE_REQUEST));
+        }
+    }
+
+    /** The writers send it beside their new traffic. */
+    public void sendSpool() {
+        unsettled.addAndGet(spool.size());
+        toRepeat.addAll(spool);
+        spool.clear();
     }
 
     /** Makes no new traffic, and waits until all earlier traffic is confirmed or rejected. */

@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A local cluster's processes, disks, clocks and network, and all that can be done to them. Each act is noted. */
 public final class Machines implements AutoCloseable {
-    private final Network network = new Network();
+    private final Network network;
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
     private final Map<Integer, Release> onEarlierRelease = new HashMap<>();
     private final Consumer<String> note;
@@ -39,6 +39,7 @@ public final class Machines implements AutoCloseable {
 
     Machines(Scenario scenario, Path folder, Consumer<String> note) throws IOException {
         this.note = note;
+        network = new Network(scenario.roundTripMs);
         port = Ports.free();
         slotsUsed = scenario.nodes;
         cluster = scenario.creator != null
@@ -46,7 +47,8 @@ public final class Machines implements AutoCloseable {
                 : LocalCluster.create(
                         folder,
                         port,
-                        new LocalCluster.Shape(scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls),
+                        new LocalCluster.Shape(
+                                scenario.nodes, scenario.manualClock, scenario.settings, scenario.tls, scenario.zones),
                         node -> scenario.tls
                                 ? LocalPorts.peerPort(port, node)
                                 : network.proxy(node, LocalPorts.peerPort(port, node)));

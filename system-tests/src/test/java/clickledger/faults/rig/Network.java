@@ -10,9 +10,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntBinaryOperator;
 
 /**
  * A proxy before each node's peer port. A cut direction falls silent, as behind a firewall that drops packets, and what
@@ -40,6 +44,12 @@ public final class Network implements AutoCloseable {
     private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
     private final Set<Direction> cutLinks = ConcurrentHashMap.newKeySet();
     private final Set<ServerSocket> listeners = ConcurrentHashMap.newKeySet();
+
+    private final IntBinaryOperator roundTripMs;
+
+    Network(IntBinaryOperator roundTripMs) {
+        this.roundTripMs = roundTripMs;
+    }
 
     /** Gives the port that the node's peers must dial. */
     int proxy(int node, int peerPort) {
@@ -131,17 +141,35 @@ public final class Network implements AutoCloseable {
 
     private void pump(Socket source, Socket sink, Flow flow) {
         byte[] buffer = new byte[32 << 10];
-        try (sink) {
+        long delayNs = roundTripMs.applyAsInt(flow.link().from(), flow.link().to()) * 1_000_000L / 2;
+        try (sink;
+                ExecutorService underWay =
+                        Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
             while (true) {
                 int read = source.getInputStream().read(buffer);
                 awaitOpen(flow);
                 if (read < 0) {
                     return;
                 }
-                sink.getOutputStream().write(buffer, 0, read);
+                if (delayNs == 0) {
+                    sink.getOutputStream().write(buffer, 0, read);
+                } else {
+                    byte[] bytes = Arrays.copyOf(buffer, read);
+                    long dueNs = System.nanoTime() + delayNs;
+                    underWay.execute(() -> deliver(bytes, sink, dueNs));
+                }
             }
         } catch (IOException _) {
             // Closing the sink ends the other direction too.
+        }
+    }
+
+    private static void deliver(byte[] bytes, Socket sink, long dueNs) {
+        try {
+            Thread.sleep(Duration.ofNanos(dueNs - System.nanoTime()));
+            sink.getOutputStream().write(bytes);
+        } catch (IOException | InterruptedException _) {
+            // The other direction reads from the sink, and ends both.
         }
     }
 

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 
 /** The cluster that a trial starts with. Segments and logs are small, so that rolling, trimming and copying all happen. */
 public final class Scenario {
@@ -25,6 +26,8 @@ public final class Scenario {
             "recount.memory", "256m",
             "disk.reserve", "64m"));
     int nodes = 3;
+    List<String> zones = List.of();
+    IntBinaryOperator roundTripMs = (_, _) -> 0;
     Instant manualClock = Instant.parse("2027-01-05T23:57:00Z");
     Duration grace = Duration.ofMinutes(6 * 60 + 15);
     int diskMib;
@@ -43,6 +46,13 @@ public final class Scenario {
     public Scenario nodes(int count) {
         nodes = count;
         return this;
+    }
+
+    /** Takes each node's zone, and the round trip between any two nodes. */
+    public Scenario inZones(List<String> ofNodes, IntBinaryOperator betweenMs) {
+        zones = ofNodes;
+        roundTripMs = betweenMs;
+        return nodes(ofNodes.size());
     }
 
     public Scenario set(String setting, String value) {
