@@ -20,6 +20,7 @@ class SampleTest {
                 sample("faults", seed -> new Schedule(seed).run()),
                 sample("backfills", seed -> new Schedule(seed).withBackfills().run()),
                 sample("regions", RegionsTest::runWithFaults),
+                sample("entries in flight", InFlightTest::run),
                 sample("growth", seed -> GrowthTest.run(seed, UnaryOperator.identity())),
                 sample("bad links", seed -> new BadLinkSchedule(seed).run()),
                 sample("consensus", seed -> new ConsensusSchedule(seed).run()),

@@ -54,6 +54,8 @@ final class Schedule {
     /** The property adds them to any test's schedules. */
     private boolean backfills = Boolean.getBoolean("simulation.backfills");
 
+    private boolean bursts;
+
     Schedule(long seed) {
         this(seed, Setup.draw(seed), UnaryOperator.identity());
     }
@@ -78,6 +80,12 @@ final class Schedule {
     /** A third of its attempts are then backfilled. */
     Schedule withBackfills() {
         backfills = true;
+        return this;
+    }
+
+    /** Each step then begins with a few writes, some milliseconds apart. */
+    Schedule inBursts() {
+        bursts = true;
         return this;
     }
 
@@ -148,6 +156,11 @@ final class Schedule {
     void work(int steps, int days) {
         for (int step = 0; step < steps; step++) {
             scheduler.runFor(random.nextInt(300));
+            for (int left = bursts ? random.nextInt(4) : 0; left > 0; left--) {
+                sendAttempts(1 + random.nextInt(2));
+                sendVerdicts(1);
+                scheduler.runFor(random.nextInt(20));
+            }
             readers.readSomething();
             tokens.act();
             credits.act();

@@ -45,7 +45,9 @@ final class MissingRows {
 
     private final List<Span> undoing = new ArrayList<>();
 
-    private boolean isAtLastSpan = true;
+    /** How many more spans must be passed before a later one shows that they were committed. */
+    private int unproven = Integer.MAX_VALUE;
+
     private boolean hasFoundAll;
     private @Nullable String unread;
 
@@ -128,10 +130,10 @@ final class MissingRows {
 
     private CompletableFuture<Void> compare(DroppedHistory.Found found) {
         Span span = found.span();
-        boolean committed = span.isCommitted() || (!isAtLastSpan && history.isOneLog() && span.isProvenByLaterSpans());
+        boolean committed = span.isCommitted() || (unproven == 0 && history.isOneLog() && span.isProvenByLaterSpans());
         Missing missing =
                 new Missing(found.source(), span.firstPosition(), span.rows(), committed, span.byHand(undoing));
-        isAtLastSpan = false;
+        unproven = Math.clamp(unproven - 1L, 0, span.unprovenBefore());
         if (span.rows() == 0) {
             return CompletableFuture.completedFuture(null);
         }

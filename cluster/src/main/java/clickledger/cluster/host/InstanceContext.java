@@ -174,6 +174,18 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public long majorityRoundTripMs() {
+        List<Integer> voters = voters();
+        return voters.stream()
+                .filter(voter -> voter == node() || services.peers().isUp(voter))
+                .mapToLong(services.peers().roundTrips()::recentMs)
+                .sorted()
+                .skip(voters.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
+    @Override
     public OptionalLong trustedNowMs() {
         return services.peers().trustedNowMs(voters());
     }

@@ -157,6 +157,11 @@ public final class Router implements Shards {
     }
 
     @Override
+    public long roundTripMs(int node) {
+        return peers.roundTrips().recentMs(node);
+    }
+
+    @Override
     public boolean isUp(int node) {
         return peers.isUp(node);
     }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -45,7 +46,7 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
     private static final long MISLEADS_FOR_MS = ClickRules.VOID_WAIT_MS + ClickRules.HORIZON_MS;
 
     Links links(Verdicts verdicts, Lineages lineages) {
-        if (duplicates.length == 0 || !hasBackfillSince(stampMs - MISLEADS_FOR_MS)) {
+        if (!mayHaveLinks()) {
             return Links.NONE;
         }
         BitSet awaited = verdicts.awaited(entry.again(), duplicates, history, stampMs);
@@ -63,6 +64,19 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
             }
         });
         return new Links(clicks);
+    }
+
+    /** Whether the {@link #links} may be others once verdicts of these ids are stored. */
+    boolean linksDependOn(Supplier<Set<String>> idsWithVerdicts) {
+        Set<String> clickIds = mayHaveLinks() ? idsWithVerdicts.get() : Set.of();
+        AttemptRows row = entry.again();
+        for (int place = 0; !clickIds.isEmpty() && row.next(); place++) {
+            if (Arrays.binarySearch(duplicates, place) >= 0
+                    && clickIds.contains(ClickIds.unpack(row.array(), row.start()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Replaces the candidates of such voids, which are by their place among all the groups' verdicts. It gives those places. */
@@ -106,6 +120,10 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
 
     static Set<Lineage.Question> questionsOf(Collection<Verdict> voids) {
         return voids.stream().map(BackfilledIds::questionOf).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private boolean mayHaveLinks() {
+        return duplicates.length > 0 && hasBackfillSince(stampMs - MISLEADS_FOR_MS);
     }
 
     private boolean hasBackfillSince(long sinceMs) {

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.verdicts.VerdictStore;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.ReplicaContext;
 import java.util.stream.IntStream;
 
@@ -42,18 +43,30 @@ final class BoundaryPlanner {
         return shard % 5 + Math.floorDiv(shard, 5) % 13 / 13.0;
     }
 
-    /** For the entry that comes next, with so many attempts and verdicts, and bytes of them. */
-    Boundaries plan(int rows, int bytes, long stampMs, boolean tick) {
+    /** Whether such an entry can be planned and looked up before those in flight are applied. They must not roll the segment. */
+    boolean mayFollow(InFlight ahead, int rows, int bytes, long stampMs) {
+        return ahead.comesNext()
+                && !machine.rollIsInDoubt()
+                && !machine.batchIsFull()
+                && ahead.rows() + rows <= MAX_ROWS_UNCHECKED
+                && ahead.bytes() + bytes <= ids.maxJoinedBytes()
+                && stampMs - machine.stampMs() <= ClickRules.HORIZON_MS
+                && !machine.isCutBy(stampMs);
+    }
+
+    /** For the entry that comes after those in flight, with so many attempts and verdicts, and bytes of them. */
+    Boundaries plan(InFlight ahead, int rows, int bytes, long stampMs, boolean tick) {
         int[] batchEnds = IntStream.iterate(
                         machine.batchIsFull() ? 0 : MAX_ROWS_UNCHECKED,
                         row -> row < rows,
                         row -> row + MAX_ROWS_UNCHECKED)
                 .toArray();
-        boolean rolls = ids.openRows() + rows >= maxRows
-                || ids.openIsFullWith(rows, bytes, byteShare)
-                || (ids.openRows() > 0 && stampMs - machine.rolledThroughMs() >= MAX_SEGMENT_AGE_MS)
+        int rowsAhead = ahead.rows();
+        boolean rolls = ids.openRows() + rowsAhead + rows >= maxRows
+                || ids.openIsFullWith(rowsAhead + rows, ahead.bytes() + bytes, byteShare)
+                || (ids.openRows() + rowsAhead > 0 && stampMs - machine.rolledThroughMs() >= MAX_SEGMENT_AGE_MS)
                 || verdicts.openBytes() >= MAX_OPEN_VERDICT_BYTES
-                || machine.ticksSinceCheckpoint() + (tick ? 1 : 0) >= maxTicks;
+                || machine.ticksSinceCheckpoint() + ahead.ticks() + (tick ? 1 : 0) >= maxTicks;
         return new Boundaries(batchEnds, rolls, false);
     }
 }

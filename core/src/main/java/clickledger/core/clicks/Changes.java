@@ -52,11 +52,16 @@ final class Changes implements VoidChanges {
     /** Moves the stamp, never back, and tells whether it reached a cut. */
     boolean advanceTo(long clockMs) {
         stampMs = Math.max(stampMs, clockMs);
-        boolean cut = stampMs >= periodEndMs + calendar.graceMs();
+        boolean cut = isCutBy(stampMs);
         if (cut) {
             findBorders();
         }
         return cut;
+    }
+
+    /** Whether that stamp reaches the next cut. */
+    boolean isCutBy(long laterMs) {
+        return laterMs >= periodEndMs + calendar.graceMs();
     }
 
     void clicked(AttemptColumns rows, IntPredicate isClick) {

@@ -13,6 +13,8 @@ import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.KnownLineages;
+import clickledger.core.clicks.verdicts.Lineage;
+import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Moment;
@@ -30,8 +32,11 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -122,15 +127,48 @@ final class ClickMachine implements ShardState {
             Lineages forAttempts,
             Lineages forVoids,
             long clockMs) {
-        long stampMs = Math.max(stampMs(), clockMs);
-        IdIndex.Lookup lookup = ids.lookUp(attempts.get(), probes, stampMs);
+        return lookUpAfter(new InFlight(ids), attempts, probes, groups, filed, forAttempts, forVoids, clockMs)
+                .orElseThrow();
+    }
+
+    /**
+     * The same for an entry that {@link BoundaryPlanner#mayFollow may follow} those in flight. The index sees their attempts, but
+     * histories don't. So it is empty if it needs the history of an id that they have, which is rare.
+     */
+    Optional<IdDecisions> lookUpAfter(
+            InFlight ahead,
+            Supplier<AttemptRows> attempts,
+            List<IdIndex.Probe> probes,
+            List<Writes.VerdictGroup> groups,
+            Map<String, FiledClick> filed,
+            Lineages forAttempts,
+            Lineages forVoids,
+            long clockMs) {
+        long stampMs = ahead.stampAfter(Math.max(stampMs(), clockMs));
+        IdIndex.Lookup lookup = ids.lookUp(attempts.get(), probes, stampMs, ahead.ids());
         Repeats repeats = lookup.repeats();
         BackfilledIds backfilled = new BackfilledIds(ids.history(), attempts.get(), repeats.duplicates(), stampMs);
-        List<Writes.Found> clicks = groups.isEmpty()
-                ? List.of()
-                : new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs).find(groups, backfilled, forVoids);
-        return new IdDecisions(
-                position, ids.openSegment(), stampMs, repeats, clicks, backfilled.links(verdicts, forAttempts));
+        Set<String> readIds = new HashSet<>();
+        EntryVoids voids = new EntryVoids(id -> lookup.clickOf(id, filed.get(id)), stampMs);
+        List<Writes.Found> clicks =
+                groups.isEmpty() ? List.of() : voids.find(groups, backfilled, noting(forVoids, readIds));
+        readIds.addAll(voids.sweptIds());
+        Links links = backfilled.links(verdicts, noting(forAttempts, readIds));
+        return readIds.stream().anyMatch(ahead::hasAttemptOf) || backfilled.linksDependOn(ahead::idsWithVerdicts)
+                ? Optional.empty()
+                : Optional.of(new IdDecisions(
+                        position + ahead.rows(), ahead.size(), ids.openSegment(), stampMs, repeats, clicks, links));
+    }
+
+    /** Notes the ids that turn out to have a lineage. Ordinary attempts give none to the others. */
+    private static Lineages noting(Lineages lineages, Set<String> clickIds) {
+        return (history, questions, stampMs) -> {
+            Map<Lineage.Question, LineageRead> reads = lineages.answer(history, questions, stampMs);
+            reads.values().stream()
+                    .filter(read -> read.lineage() != null)
+                    .forEach(read -> clickIds.add(read.clickId()));
+            return reads;
+        };
     }
 
     KnownLineages lineages() {
@@ -210,6 +248,10 @@ final class ClickMachine implements ShardState {
     /** Whether the log doesn't say if a roll followed the latest writes. See {@link Boundaries#inferred}. */
     boolean rollIsInDoubt() {
         return boundaries.inferred();
+    }
+
+    boolean isCutBy(long stampMs) {
+        return changes.isCutBy(stampMs);
     }
 
     boolean batchIsFull() {
@@ -309,7 +351,7 @@ final class ClickMachine implements ShardState {
         if (clicksHold) {
             probes.getFirst().believe(logged.repeats());
             Repeats repeats = ids.lookUp(attempts.get(), probes, stampMs()).repeats();
-            return new IdDecisions(position, ids.openSegment(), stampMs(), repeats, logged.clicks(), logged.links());
+            return new IdDecisions(position, 0, ids.openSegment(), stampMs(), repeats, logged.clicks(), logged.links());
         }
         return lookUp(
                 attempts, probes, writes.verdicts(), Map.of(), lineages.searching(), lineages.searching(), stampMs());

@@ -33,8 +33,11 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
     public Optional<Span> decode(byte[] record) {
         return Optional.ofNullable(
                 switch (ClickEntry.decode(record)) {
-                    // The proposer logs such an entry only once it has applied the one before.
-                    case ClickEntry entry -> new Scanned(visitor -> scan(entry, visitor), false);
+                    case ClickEntry entry ->
+                        new Scanned(
+                                visitor -> scan(entry, visitor),
+                                false,
+                                entry.writes().findings().inFlight());
                     case ArchivedSegment segment -> new Archived(format, segment);
                     default -> null;
                 });
@@ -42,7 +45,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
 
     @Override
     public Optional<Span> unlisted(String name, byte[] content) {
-        return Optional.of(new Scanned(visitor -> format.scan(name, content, visitor), true));
+        return Optional.of(new Scanned(visitor -> format.scan(name, content, visitor), true, 0));
     }
 
     @Override
@@ -94,13 +97,15 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
     private static final class Scanned implements Span, RawSegment.Visitor {
         private final Consumer<RawSegment.Visitor> source;
         private final boolean isCommitted;
+        private final int inFlight;
         private long rows;
         private long first = Long.MAX_VALUE;
         private long end;
         private long lastMark;
         private List<String> lastVerdictId = List.of();
 
-        Scanned(Consumer<RawSegment.Visitor> source, boolean isCommitted) {
+        Scanned(Consumer<RawSegment.Visitor> source, boolean isCommitted, int inFlight) {
+            this.inFlight = inFlight;
             this.source = source;
             this.isCommitted = isCommitted;
             source.accept(this);
@@ -139,6 +144,11 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         @Override
         public boolean isCommitted() {
             return isCommitted;
+        }
+
+        @Override
+        public int unprovenBefore() {
+            return inFlight;
         }
 
         @Override

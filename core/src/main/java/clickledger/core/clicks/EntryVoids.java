@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,11 @@ final class EntryVoids {
             decide(backfilled.history(), backfilled.entry().again());
         }
         return Writes.Found.of(candidates);
+    }
+
+    /** The ids whose stored attempts {@link #find} may have read, beyond their latest click. */
+    Set<String> sweptIds() {
+        return newAttempts.keySet();
     }
 
     private List<Candidate> update(Verdict verdict, List<Candidate> known) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * replica that comes to the entry elsewhere finds it out again.
  *
  * @param position that of the entry's first row
+ * @param inFlight how many of the writes before it the leader had yet to apply. All earlier ones were committed
  * @param segment the one that was open
  * @param stampMs the entry's stamp
  * @param clicks the candidates for each void's click, by the void's place among all the entry's verdicts
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IdDecisions(
         long position,
+        int inFlight,
         long segment,
         long stampMs,
         Repeats repeats,

@@ -26,12 +26,17 @@ final class WritesCodec {
     private static final int ROLLS = 1;
     private static final int INFERRED = 2;
 
+    /** The rest of the flags' byte has {@link IdDecisions#inFlight}, which is 0 before format version 5. */
+    private static final int IN_FLIGHT_SHIFT = 2;
+
     private WritesCodec() {}
 
     static byte[] encode(Writes writes) {
         ByteWriter out = new ByteWriter(256);
         Boundaries boundaries = writes.boundaries();
-        out.writeByte((boundaries.rolls() ? ROLLS : 0) | (boundaries.inferred() ? INFERRED : 0));
+        out.writeByte((boundaries.rolls() ? ROLLS : 0)
+                | (boundaries.inferred() ? INFERRED : 0)
+                | (writes.findings().inFlight() << IN_FLIGHT_SHIFT));
         write(out, boundaries.batchEnds());
         out.writeSigned(writes.digest().sum());
         out.writeSigned(writes.digest().indexedSum());
@@ -80,6 +85,7 @@ final class WritesCodec {
         }
         IdDecisions findings = new IdDecisions(
                 in.readUnsigned(),
+                flags >> IN_FLIGHT_SHIFT,
                 in.readUnsigned(),
                 in.readSigned(),
                 new Repeats(readInts(in), readInts(in), readInts(in)),

@@ -13,6 +13,8 @@ public enum FormatGate {
 
     /** Heartbeats tell how far the nodes are from each other. Until then leads and copies are placed as in one site. */
     ROUND_TRIPS(5),
+    /** A click shard's entry may follow others that are in flight, and says how many. Until then it waits for them. */
+    ENTRIES_IN_FLIGHT(5),
 
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
     TICKETS(5),

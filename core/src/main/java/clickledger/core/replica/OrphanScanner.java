@@ -44,7 +44,12 @@ public interface OrphanScanner {
         /** Whether it shows by itself that it was committed, and took effect. */
         boolean isCommitted();
 
-        /** Whether any later span of its history shows that too. */
+        /** How many of the spans before it may still have been in flight when it was logged. */
+        default int unprovenBefore() {
+            return 0;
+        }
+
+        /** Whether a later span of its history shows that too, if that was logged once it was no longer in flight. */
         default boolean isProvenByLaterSpans() {
             return true;
         }

@@ -45,7 +45,8 @@ public interface ReplicaContext extends Mends {
 
     /**
      * Appends an entry of at most {@link #maxEntryBytes}, in the order of the calls, and gives the result of {@link Replica#apply}.
-     * Fails with {@code NOT_LEADER} if it was certainly not stored, and otherwise with {@code UNKNOWN}.
+     * Fails with {@code NOT_LEADER} if it was certainly not stored, and otherwise with {@code UNKNOWN}. Either ends the
+     * lead, so no entry is stored without those that this leader proposed before it.
      */
     CompletableFuture<Object> propose(byte[] entry);
 
@@ -127,6 +128,11 @@ public interface ReplicaContext extends Mends {
 
     /** The nodes whose replicas vote now. */
     List<Integer> voters();
+
+    /** The round trip to the nearest majority of the voters that answer, or 0 if it is not known. It only guides speed. */
+    default long majorityRoundTripMs() {
+        return 0;
+    }
 
     /**
      * The cluster time, if this node's wall clock is within 2 s of a majority of this shard's replicas'. A leader without one stamps

@@ -52,6 +52,11 @@ public interface Shards {
         return true;
     }
 
+    /** The quickest of the last minute's heartbeats to that node, or 0. Only a hint too. */
+    default long roundTripMs(int node) {
+        return 0;
+    }
+
     /** The map as this node has heard it, if it hears of any. Only a hint too: the shards' own logs decide who owns a key. */
     default Optional<ShardMap> heardMap() {
         return Optional.empty();

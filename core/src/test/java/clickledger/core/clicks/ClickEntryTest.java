@@ -126,7 +126,7 @@ class ClickEntryTest {
         List<Writes.Found> found = List.of(new Writes.Found(1, new Charge(17, 4211, 5, 250_000), 0));
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(retraction, verdict), 990, found);
         Repeats repeats = new Repeats(new int[] {0, 300}, new int[] {-2, 70_000}, new int[] {9});
-        IdDecisions findings = new IdDecisions(81, 7, 1001, repeats, found, links);
+        IdDecisions findings = new IdDecisions(81, 0, 7, 1001, repeats, found, links);
         return new Writes(boundaries, digest, 1000, true, List.of(group), new long[] {3, 4}, findings, RowCounts.NONE);
     }
 }

@@ -23,11 +23,6 @@ final class Beat implements AutoCloseable {
     /** The beat begins once this many writes have come beyond the quiet rate, and ends when time has made up for them. */
     private static final double BURST_WRITES = 6;
 
-    /** The beat is the short one while most of about this many rounds were answered within {@link #QUICK_NS}. */
-    private static final int RECENT_ROUNDS = 16;
-
-    private static final long QUICK_NS = TimeUnit.MILLISECONDS.toNanos(5);
-
     private static final long TEMPO_HOLDS_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Supplier<Tempo> tempos;
@@ -42,7 +37,7 @@ final class Beat implements AutoCloseable {
     private long tempoSinceNs = System.nanoTime();
     private double surplusWrites;
     private long countedNs = System.nanoTime();
-    private int quickRounds;
+    private final BeatLength length = new BeatLength(System.nanoTime());
     private int loopsReading;
 
     /** One loop's part in the rounds. Its methods are for that loop, unless they say otherwise. */
@@ -119,7 +114,7 @@ final class Beat implements AutoCloseable {
 
     /** Skips a beat that is very near, since a round so short would be empty under any load. */
     private synchronized long untilBeatNs() {
-        long periodNs = TimeUnit.MILLISECONDS.toNanos(quickRounds > 0 ? tempo.shortBeatMs() : tempo.longBeatMs());
+        long periodNs = TimeUnit.MILLISECONDS.toNanos(length.ms(tempo));
         long leftNs = periodNs - ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % periodNs;
         return leftNs < periodNs / 4 ? leftNs + periodNs : leftNs;
     }
@@ -140,8 +135,7 @@ final class Beat implements AutoCloseable {
     private synchronized boolean isLastToRead(Share share) {
         surplusWrites += share.writes;
         if (share.quickestNs != Long.MAX_VALUE) {
-            quickRounds =
-                    Math.clamp(quickRounds + (share.quickestNs < QUICK_NS ? 1L : -1L), -RECENT_ROUNDS, RECENT_ROUNDS);
+            length.stored(share.quickestNs, tempo, System.nanoTime());
         }
         share.writes = 0;
         share.quickestNs = Long.MAX_VALUE;

@@ -73,7 +73,7 @@ class BeatTest {
     }
 
     private NetworkLoop start(long beatMs) {
-        beat = new Beat(() -> new Tempo(1000.0 / beatMs, beatMs, beatMs));
+        beat = new Beat(() -> new Tempo(1000.0 / beatMs, beatMs, beatMs, 0));
         group = SocketLoop.group("http", 2, (all, name) -> new NetworkLoop(all, name, beat));
         return (NetworkLoop) group.next();
     }

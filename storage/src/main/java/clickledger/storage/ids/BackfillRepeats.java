@@ -35,7 +35,8 @@ final class BackfillRepeats {
         this.stampMs = stampMs;
     }
 
-    Repeats correct(Repeats byStamps, AttemptRows entry, List<IdIndex.Probe> probes) {
+    /** @param firstRow the entry's. The rows from the open segment's end up to it are in flight, and none is backfilled */
+    Repeats correct(Repeats byStamps, AttemptRows entry, int firstRow, List<IdIndex.Probe> probes) {
         if (isUnaffected(byStamps, probes)) {
             return byStamps;
         }
@@ -43,9 +44,8 @@ final class BackfillRepeats {
         List<IdProbe.@Nullable Found> rolled = new ArrayList<>();
         probes.forEach(probe -> rolled.addAll(((IdProbe) probe).allLatest()));
         BitSet involved = (BitSet) nearStored.clone();
-        int openRows = segments.open().rows();
         Arrays.stream(byStamps.duplicates()).forEach(involved::set);
-        Arrays.stream(byStamps.previous()).filter(row -> row >= openRows).forEach(row -> involved.set(row - openRows));
+        Arrays.stream(byStamps.previous()).filter(row -> row >= firstRow).forEach(row -> involved.set(row - firstRow));
         BlockIndex blocks = new BlockIndex();
         blocks.add(entry, 0, 0);
         AttemptRows cursor = entry.again();
@@ -58,9 +58,10 @@ final class BackfillRepeats {
             }
             int claim = Arrays.binarySearch(byStamps.duplicates(), place);
             int latest = claim < 0 ? Repeats.FAR_BACK : byStamps.previous()[claim];
+            boolean repeatsUnstored = latest >= segments.open().rows() && latest < firstRow;
             if (attempt.backfill() != null
                     ? nearStored.get(place) || earlier.hasNear(attempt)
-                    : claim >= 0 && ordinaryRepeats(attempt, latest, rolled.get(place))) {
+                    : claim >= 0 && (repeatsUnstored || ordinaryRepeats(attempt, latest, rolled.get(place)))) {
                 duplicates.add(place);
                 previous.add(latest);
             }

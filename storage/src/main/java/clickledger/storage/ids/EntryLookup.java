@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Looks up the attempts of one log entry after another, among themselves and in what is stored. On the loop only. */
+/** Looks up the attempts of one log entry after another, among themselves, in the entries ahead of it, and in what is stored. On the loop only. */
 final class EntryLookup implements IdIndex.Lookup {
     private static final Logger LOG = LoggerFactory.getLogger(EntryLookup.class);
 
@@ -43,6 +43,13 @@ final class EntryLookup implements IdIndex.Lookup {
     private AttemptRows entry = new AttemptRows(bytes);
     private final BlockIndex blocks = new BlockIndex();
     private long stampMs;
+
+    /** Newest first. */
+    private UnstoredEntry[] ahead = {};
+
+    /** The row of the open segment that the entry will begin at. */
+    private int firstRow;
+
     private @Nullable Repeats corrected;
 
     EntryLookup(IdHash hash, Segments segments, IdFinder finder) {
@@ -51,7 +58,13 @@ final class EntryLookup implements IdIndex.Lookup {
         this.finder = finder;
     }
 
-    EntryLookup of(AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs) {
+    EntryLookup of(
+            AttemptRows attempts, List<IdIndex.Probe> probes, long entryStampMs, List<IdIndex.Unstored> unstored) {
+        ahead = unstored.reversed().stream().map(UnstoredEntry.class::cast).toArray(UnstoredEntry[]::new);
+        firstRow = segments.open().rows();
+        for (UnstoredEntry earlier : ahead) {
+            firstRow += earlier.rows();
+        }
         entry = attempts;
         corrected = null;
         bytes = attempts.array();
@@ -78,7 +91,7 @@ final class EntryLookup implements IdIndex.Lookup {
 
     /** Call it if the entry or the horizon before it has backfilled attempts. */
     EntryLookup correctBy(BackfillRepeats backfills, List<IdIndex.Probe> probes) {
-        corrected = backfills.correct(repeats(), entry, probes);
+        corrected = backfills.correct(repeats(), entry, firstRow, probes);
         BitSet duplicate = new BitSet();
         Arrays.stream(corrected.duplicates()).forEach(duplicate::set);
         for (int place = 0; place < count; place++) {
@@ -106,7 +119,19 @@ final class EntryLookup implements IdIndex.Lookup {
             }
             return KnownClick.of(blocks.view().moveTo(clicks[place], entry.again()), stampMs);
         }
-        return finder.clickOf(idHash, id, stampMs, filed);
+        // A duplicate that is ahead keeps a stored click within the horizon.
+        long repeatedMs = stampMs;
+        for (UnstoredEntry earlier : ahead) {
+            int found = earlier.placeOf(idHash, id, 0);
+            if (found != RowTable.NO_ROW) {
+                KnownClick click = earlier.clickAt(found);
+                if (click != null) {
+                    return click;
+                }
+                repeatedMs = earlier.stampMs();
+            }
+        }
+        return finder.clickOf(idHash, id, repeatedMs, filed);
     }
 
     /** The id's latest valid attempt in the entry. */
@@ -151,7 +176,9 @@ final class EntryLookup implements IdIndex.Lookup {
             IdProbe probe = (IdProbe) each;
             for (int index = 0; index < probe.ids.count(); index++, place++) {
                 boolean isTaken = next < taken.places().length && taken.places()[next] == place;
-                if (isTaken && isInEntryOrOpen(place, taken.rows()[next++])) {
+                if ((isTaken && isInEntry(place, taken.rows()[next++]))
+                        || (ahead.length > 0 && isAhead(place))
+                        || (isTaken && isInOpen(place))) {
                     continue;
                 }
                 IdProbe.Found rolled = probe.latest(index);
@@ -163,18 +190,37 @@ final class EntryLookup implements IdIndex.Lookup {
     }
 
     /** Compares the id of an attempt whose hash was taken by that row, and notes what it repeats. */
-    private boolean isInEntryOrOpen(int place, int firstRow) {
+    private boolean isInEntry(int place, int takenRow) {
         SegmentBuffer open = segments.open();
         long idHash = marks[place] & IdHash.MASK;
-        if (firstRow >= open.rows() && latest.firstRowWith(idHash) == RowTable.NO_ROW) {
-            latest.put(idHash, firstRow - open.rows(), bytes, offsets);
+        if (takenRow >= open.rows() && latest.firstRowWith(idHash) == RowTable.NO_ROW) {
+            latest.put(idHash, takenRow - open.rows(), bytes, offsets);
         }
         int earlier = latest.put(idHash, place, bytes, offsets);
         if (earlier != RowTable.NO_ROW) {
-            addDuplicate(place, open.rows() + earlier, clicks[earlier]);
-            return true;
+            addDuplicate(place, firstRow + earlier, clicks[earlier]);
         }
-        int row = open.latestRow(idHash, bytes, offsets[place]);
+        return earlier != RowTable.NO_ROW;
+    }
+
+    private boolean isAhead(int place) {
+        if (!RowMarks.isValidAttempt(marks[place])) {
+            return false;
+        }
+        int start = firstRow;
+        for (UnstoredEntry earlier : ahead) {
+            start -= earlier.rows();
+            int found = earlier.placeOf(marks[place] & IdHash.MASK, bytes, offsets[place]);
+            if (found != RowTable.NO_ROW) {
+                addDuplicate(place, start + found, STORED);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isInOpen(int place) {
+        int row = segments.open().latestRow(marks[place] & IdHash.MASK, bytes, offsets[place]);
         if (row != RowTable.NO_ROW) {
             repeatsOpen(place, row);
         }

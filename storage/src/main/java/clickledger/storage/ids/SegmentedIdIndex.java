@@ -201,15 +201,20 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs) {
+    public Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs, List<Unstored> ahead) {
         boolean hasBackfill = lastBackfillMs >= stampMs - ClickRules.HORIZON_MS;
         for (Probe probe : probes) {
             hasBackfill |= ((IdProbe) probe).backfill != null;
         }
-        EntryLookup byStamps = lookup.of(attempts, probes, stampMs);
+        EntryLookup byStamps = lookup.of(attempts, probes, stampMs, ahead);
         return hasBackfill
                 ? byStamps.correctBy(new BackfillRepeats(segments, segmentHistory(), stampMs), probes)
                 : byStamps;
+    }
+
+    @Override
+    public Unstored unstored(AttemptRows attempts, int verdicts, long stampMs, Repeats repeats) {
+        return new UnstoredEntry(hash, attempts, verdicts, stampMs, repeats);
     }
 
     @Override

@@ -55,7 +55,7 @@ public final class OlderWrites {
                 writes.verdicts(),
                 writes.delivered(),
                 new IdDecisions(
-                        found.position(), found.segment(), found.stampMs(), found.repeats(), found.clicks(), null),
+                        found.position(), 0, found.segment(), found.stampMs(), found.repeats(), found.clicks(), null),
                 writes.summed());
     }
 }

@@ -65,6 +65,14 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     /** While set, proposals get this in place of an outcome and are not stored. */
     CompletableFuture<Object> proposalResult;
 
+    /** While set, it takes the proposals, and applies those that are to commit. */
+    Function<byte[], CompletableFuture<Object>> consensus;
+
+    long roundTripMs;
+
+    /** A hand-over's seed names files whose deletion only a real host puts off. */
+    boolean checksSavedFiles = true;
+
     /** Runs between a proposal's entry and its outcome. */
     Runnable afterApply = () -> {};
 
@@ -242,6 +250,9 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
 
     @Override
     public CompletableFuture<Object> propose(byte[] entry) {
+        if (consensus != null) {
+            return consensus.apply(entry);
+        }
         return proposalResult != null
                 ? proposalResult
                 : CompletableFuture.supplyAsync(
@@ -258,7 +269,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return CompletableFuture.supplyAsync(
                 () -> {
                     for (FileRef file : next.files()) {
-                        if (!lost.contains(file)) {
+                        if (checksSavedFiles && !lost.contains(file)) {
                             assertThat(files.bytes(file.name())).hasSize((int) file.sizeBytes());
                         }
                     }
@@ -309,6 +320,11 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
     @Override
     public boolean hasGivenUpOn(String file) {
         return lost.stream().anyMatch(gone -> gone.name().equals(file));
+    }
+
+    @Override
+    public long majorityRoundTripMs() {
+        return roundTripMs;
     }
 
     @Override

@@ -114,6 +114,12 @@ public interface IdIndex extends AutoCloseable {
         Map<String, FiledClick> make();
     }
 
+    /** The attempts of a log entry that was looked up, and is yet to be stored. */
+    interface Unstored {
+        /** Whether a valid one has this id. */
+        boolean has(String clickId);
+    }
+
     IdTable table();
 
     /** The position that the next attempt or verdict gets. */
@@ -129,7 +135,18 @@ public interface IdIndex extends AutoCloseable {
     Lookup lookUp(AttemptRows attempts, long stampMs);
 
     /** The same for attempts that are those of the probes, joined in order. */
-    Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs);
+    default Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs) {
+        return lookUp(attempts, probes, stampMs, List.of());
+    }
+
+    /**
+     * The same as if those entries were stored first, in the open segment. Their stamps must be within the horizon. If there
+     * are any, neither they nor these attempts may be backfilled.
+     */
+    Lookup lookUp(AttemptRows attempts, List<Probe> probes, long stampMs, List<Unstored> ahead);
+
+    /** For the lookups of later entries. So many verdicts follow the attempts. The array must not change. */
+    Unstored unstored(AttemptRows attempts, int verdicts, long stampMs, Repeats repeats);
 
     /** Does the part of a lookup that no later attempt can change. Once the {@link #table} is built, it reads no locator and no row. The array must not change. */
     Probe probe(AttemptRows attempts);
