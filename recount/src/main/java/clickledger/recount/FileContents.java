@@ -12,6 +12,14 @@ import java.util.Map;
  */
 public record FileContents(
         long rows, long positionsHash, long firstStampMs, long lastStampMs, long digest, long strays) {
+    private static final long PRIME = 2_147_483_647;
+
+    /** A position's share of {@link #positionsHash}. */
+    static long hashOf(long position) {
+        long residue = position % PRIME;
+        return residue * residue % PRIME * residue % PRIME;
+    }
+
     /** By the files' places in {@code table}, which is SQL for their rows of one kind. */
     public static Map<Integer, FileContents> read(
             Database database, SegmentFiles.Kind kind, String table, ShardShare shard) {

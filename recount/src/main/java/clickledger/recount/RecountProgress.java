@@ -46,6 +46,15 @@ public final class RecountProgress {
         return headway;
     }
 
+    /** Work for other threads, whose steps count as this one's. */
+    static Runnable shared(Runnable work) {
+        RecountProgress headway = WATCHED.get();
+        return () -> {
+            WATCHED.set(headway);
+            work.run();
+        };
+    }
+
     /** The work done so far. For one watching thread, which it may block for as long as the watched one is blocked. */
     public long work() {
         Statement statement = running;

@@ -79,7 +79,7 @@ final class RowDigests implements DuckDBScalarFunction {
             crc.reset();
             crc.update(ids.bytes(), 0, length);
             if (shard.keysAtPosition(position).hold(crc.getValue())) {
-                digests.setLong(row, (sums[row] + mix(CLICK_ID + code(ids.bytes(), length))) * (2 * position + 1));
+                digests.setLong(row, (sums[row] + mix(CLICK_ID + code(ids.bytes(), 0, length))) * (2 * position + 1));
             } else {
                 digests.setNull(row);
             }
@@ -99,26 +99,29 @@ final class RowDigests implements DuckDBScalarFunction {
         for (int row = 0; row < sums.length; row++) {
             if (!values.isNull(row)) {
                 int length = texts.read(row);
-                sums[row] += mix(columnCode + code(texts.bytes(), length));
+                sums[row] += mix(columnCode + code(texts.bytes(), 0, length));
             }
         }
     }
 
-    private static long code(String name) {
+    static long code(String name) {
         byte[] text = name.getBytes(UTF_8);
-        return code(Arrays.copyOf(text, text.length + Long.BYTES), text.length);
+        return code(Arrays.copyOf(text, text.length + Long.BYTES), 0, text.length);
     }
 
-    /** Zeros must fill up the text's last word. */
-    private static long code(byte[] text, int length) {
+    /** The array must have 8 bytes after the text. */
+    static long code(byte[] text, int start, int length) {
         long code = length;
-        for (int at = 0; at < length; at += Long.BYTES) {
+        int tail = start + (length & -Long.BYTES);
+        for (int at = start; at < tail; at += Long.BYTES) {
             code = mix(code + (long) WORDS.get(text, at));
         }
-        return code;
+        return tail == start + length
+                ? code
+                : mix(code + ((long) WORDS.get(text, tail) & (1L << (Byte.SIZE * length)) - 1));
     }
 
-    private static long mix(long value) {
+    static long mix(long value) {
         long product = value * MULTIPLIER;
         return (product ^ product >>> 32) * MULTIPLIER;
     }

@@ -12,6 +12,16 @@ public record ServiceDays(LocalDate period, List<Long> startsMs) {
     /** A retraction reaches a void of 60 days before, and that a click of 60 days before it. */
     public static final int COUNT = 130;
 
+    /** The start of the day that holds an instant. */
+    long startOf(long instantMs) {
+        for (long startMs : startsMs) {
+            if (startMs <= instantMs) {
+                return startMs;
+            }
+        }
+        return startsMs.getLast() - 1;
+    }
+
     /** SQL for the date of the day that holds a column's instant. */
     public String dayOf(String column) {
         return """

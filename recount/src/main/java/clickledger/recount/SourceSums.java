@@ -35,7 +35,7 @@ public final class SourceSums implements AutoCloseable {
 
     /** Call it before the recount advances, if the table is to be written. */
     public void follow() {
-        recount.showChangesTo(this::add);
+        recount.showChangesTo(this::add, () -> hasAll = false);
     }
 
     /** Call it at the end. Empty if the shard bills nothing. The file lasts until this is closed. */

@@ -16,6 +16,11 @@ public record Totals(long clicks, long voided, BigInteger costMicros, long diges
     private static final long VOID_FACTOR = 0xC2B2AE3D27D4EB4FL;
     private static final int LOW_COST_BITS = 20;
 
+    /** Of clicks that stay, from the sums of their weights and of their weights times their costs. */
+    static Totals ofClicks(long clicks, long costMicros, long weights, long weightedCosts) {
+        return new Totals(clicks, 0, BigInteger.valueOf(costMicros), weights * CLICK_FACTOR + weightedCosts);
+    }
+
     public Totals plus(Totals other) {
         return new Totals(
                 clicks + other.clicks, voided + other.voided, costMicros.add(other.costMicros), digest + other.digest);

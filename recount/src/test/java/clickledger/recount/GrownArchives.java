@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -20,6 +21,10 @@ final class GrownArchives {
 
     private final Path folder;
     private final List<Shard> shards = new ArrayList<>();
+
+    interface Writer {
+        List<SegmentFiles> write(List<SegmentFiles> before, String tag, List<Row> log);
+    }
 
     /** Its methods give what a simpler rule would recount. */
     record Shard(ShardShare share, List<SegmentFiles> manifest) {
@@ -56,6 +61,10 @@ final class GrownArchives {
     record Outcome(Counts counts, Map<Window, Sums> windows, List<String> files) {}
 
     GrownArchives(List<Row> log, Path folder, long... birthsMs) {
+        this(log, folder, (before, tag, rows) -> TestArchive.write(before, tag, rows, folder, () -> 1000), birthsMs);
+    }
+
+    GrownArchives(List<Row> log, Path folder, Writer writer, long... birthsMs) {
         this.folder = folder;
         List<HandOver> history = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
@@ -65,7 +74,7 @@ final class GrownArchives {
             long fenceMs = shard < birthsMs.length ? birthsMs[shard] : Long.MAX_VALUE;
             ShardShare.Keys keys = young.lastKeys();
             rows.addAll(stored(log, keys, young.fromMs(), fenceMs));
-            manifest = TestArchive.write(manifest, "-" + shard, rows, folder, () -> 1000);
+            manifest = writer.write(manifest, "-" + shard, rows);
             if (shard < birthsMs.length) {
                 history.add(new HandOver(
                         shard,
@@ -79,7 +88,7 @@ final class GrownArchives {
             ShardShare share = new ShardShare(shard, 1, List.copyOf(history));
             List<Row> all = new ArrayList<>(rows);
             all.addAll(stored(log, share.lastKeys(), fenceMs, Long.MAX_VALUE));
-            shards.add(new Shard(share, TestArchive.write(manifest, "-" + shard, all, folder, () -> 1000)));
+            shards.add(new Shard(share, writer.write(manifest, "-" + shard, all)));
         }
     }
 
@@ -88,12 +97,15 @@ final class GrownArchives {
     }
 
     Outcome recount(PeriodBorders borders, UnaryOperator<Shard> rule) {
+        return recount(rule, share -> new PeriodRecount(borders, share, folder::resolve, TestArchive.LIMITS, folder));
+    }
+
+    Outcome recount(UnaryOperator<Shard> rule, Function<ShardShare, PeriodRecount> start) {
         Counts counts = Counts.ZERO;
         Map<Window, Sums> windows = new HashMap<>();
         List<String> files = new ArrayList<>();
         for (Shard shard : shards.stream().map(rule).toList()) {
-            try (PeriodRecount recount =
-                    new PeriodRecount(borders, shard.share(), folder::resolve, TestArchive.LIMITS, folder)) {
+            try (PeriodRecount recount = start.apply(shard.share())) {
                 recount.advance(_ -> shard.manifest(), Long.MAX_VALUE);
                 counts = counts.plus(recount.counts());
                 recount.windows(

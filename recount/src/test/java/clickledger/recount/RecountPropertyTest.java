@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.recount.Model.Sums;
 import clickledger.recount.PeriodRecount.Window;
 import clickledger.recount.SegmentFiles.Kind;
+import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.SenderTexts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,11 +181,7 @@ class RecountPropertyTest {
         PeriodBorders borders = borders(seed);
         List<Row> log = log(seed, 900);
         int maxRows = List.of(SourceTable.MAX_ROWS, 20, 8, 2).get(seed % 4);
-        ServiceDays days = new ServiceDays(
-                period,
-                IntStream.range(0, ServiceDays.COUNT)
-                        .mapToObj(back -> startMs(period.minusDays(back)))
-                        .toList());
+        ServiceDays days = days(period);
         List<Path> tables = new ArrayList<>();
         for (List<Row> rows : log.stream()
                 .collect(
@@ -297,6 +294,138 @@ class RecountPropertyTest {
         }
         carried.values().forEach(file -> exported.add(file.name()));
         ManualSql.assertFollows(model, period, borders, folder, exported);
+    }
+
+    /** In slices of a few segments, with half of the stories bent towards those that it judges without the SQL. */
+    @ParameterizedTest
+    @MethodSource("seedsOfLookups")
+    void theQuickRecountAgreesWithTheModelAndCarriesWhatAnExportNeeds(int seed) throws IOException {
+        LocalDate period = period(seed);
+        PeriodBorders borders = borders(seed);
+        List<Row> log = withNearlyPlainIds(log(seed, 1500), borders);
+        List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(600));
+        Model model = new Model(log, NEW_YORK, borders.graceMs());
+        Map<Kind, SegmentFiles.File> carried = new EnumMap<>(Kind.class);
+        Set<String> exported = new HashSet<>();
+        try (PeriodRecount recount = quickRecount(seed, TestArchive.ONLY_SHARD);
+                SourceSums sums =
+                        new SourceSums(recount, days(period), TestArchive.LIMITS, folder, SourceTable.MAX_ROWS)) {
+            sums.follow();
+            recount.advance(_ -> manifest, anchor(borders));
+            recount.advance(_ -> manifest, Long.MAX_VALUE);
+            assertThat(recount.isQuick()).isTrue();
+            assertFindings(recount, model, period);
+            assertBills(recount, model.windows(period), borders);
+            assertThat(sums.agreesWith(sums.write().map(SourceTable::path))).isTrue();
+            exported.addAll(recount.filesRead().keySet());
+            for (CarriedRows.File file : recount.writeCarriedRows()) {
+                String name = file.kind().label() + "-carried.parquet";
+                Files.copy(file.path(), folder.resolve(name));
+                carried.put(file.kind(), new SegmentFiles.File(name, file.sha256()));
+            }
+        }
+        List<SegmentFiles> recent = manifest.stream()
+                .filter(segment -> exported.contains(segment.files().getFirst().name()))
+                .toList();
+        try (PeriodRecount audit = new PeriodRecount(
+                borders,
+                TestArchive.ONLY_SHARD,
+                folder::resolve,
+                TestArchive.LIMITS,
+                folder,
+                new OldRows.Carried(carried.get(Kind.ATTEMPTS), carried.get(Kind.VERDICTS)))) {
+            audit.advance(_ -> recent, Long.MAX_VALUE);
+            assertFindings(audit, model, period);
+            assertBills(audit, model.windows(period), borders);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, FIRST_BACKFILL_SEED})
+    void quickRecountsOfShardsThatHandIdsOverAddUpToOne(int seed) {
+        PeriodBorders borders = borders(seed);
+        List<Row> log = withNearlyPlainIds(log(seed, 500), borders);
+        Model model = new Model(log, NEW_YORK, borders.graceMs());
+        long[] stampsMs = log.stream()
+                .mapToLong(Row::stampMs)
+                .filter(stampMs -> stampMs >= borders.startMs() && stampMs < borders.cutMs())
+                .distinct()
+                .toArray();
+        GrownArchives grown = new GrownArchives(
+                log,
+                folder,
+                (before, _, rows) -> StoredArchive.write(before, rows, folder, () -> 1000, new ParquetArchive()::write),
+                stampsMs[stampsMs.length / 3],
+                stampsMs[2 * stampsMs.length / 3]);
+
+        GrownArchives.Outcome outcome = grown.recount(shard -> shard, share -> quickRecount(seed, share));
+
+        assertThat(outcome.counts()).isEqualTo(model.counts(period(seed)));
+        assertThat(outcome.windows()).isEqualTo(model.windows(period(seed)));
+    }
+
+    /** Some have no room for the sums by source. None may fall back on the SQL. */
+    private PeriodRecount quickRecount(int seed, ShardShare share) {
+        PeriodRecount recount = new PeriodRecount(
+                borders(seed),
+                share,
+                folder::resolve,
+                TestArchive.LIMITS,
+                folder,
+                new OldRows.Indexed(folder.resolve("index")));
+        recount.use(new Notes(
+                folder.resolve("notes"),
+                days(period(seed)),
+                new Notes.Room(4000, 64 << 20, seed % 4 == 3 ? 2 : 1000),
+                failure -> {
+                    throw failure;
+                }));
+        return recount;
+    }
+
+    /** Each is a click with retries and a void, and most differ from a plain one in one thing at most. */
+    private List<Row> withNearlyPlainIds(List<Row> others, PeriodBorders borders) {
+        List<Row> log = new ArrayList<>(others);
+        for (int id = 0; id < 3000; id++) {
+            String clickId = "plain-" + id;
+            long clickMs = anchor(borders) - (random.nextBoolean() ? 0 : near(new long[] {1000, DAY_MS, HORIZON_MS}));
+            long eventTimeMs = clickMs - near(AGES_MS);
+            long voidMs = clickMs + near(GAPS_MS);
+            log.add(new Row.Attempt(clickMs, clickId, 1, 1, eventTimeMs, 5));
+            if (random.nextBoolean()) {
+                long retryMs = clickMs + near(GAPS_MS) * (rarely() ? -1 : 1);
+                log.add(new Row.Attempt(
+                        retryMs,
+                        clickId,
+                        rarely() ? 2 : 1,
+                        rarely() ? 2 : 1,
+                        random.nextBoolean() ? retryMs : eventTimeMs,
+                        rarely() ? 6 : 5,
+                        backfills && rarely() ? "outage" : null));
+            }
+            if (random.nextBoolean()) {
+                Long namedMs = random.nextBoolean() ? null : eventTimeMs + (rarely() ? near(ERRORS_MS) : 0);
+                Long advertiserId = random.nextBoolean() ? null : rarely() ? 2L : 1L;
+                log.add(new Row.Verdict(voidMs, clickId, "v", !rarely(), namedMs, advertiserId, Rules.VERSION));
+                if (random.nextInt(4) == 0) {
+                    log.add(new Row.Verdict(voidMs - near(GAPS_MS), clickId, "v", random.nextBoolean(), null));
+                }
+            }
+        }
+        log.sort(Comparator.comparingLong(Row::stampMs));
+        return log;
+    }
+
+    private boolean rarely() {
+        return random.nextInt(12) == 0;
+    }
+
+    private static ServiceDays days(LocalDate period) {
+        return new ServiceDays(
+                period,
+                IntStream.range(0, ServiceDays.COUNT)
+                        .mapToObj(back -> startMs(period.minusDays(back)))
+                        .toList());
     }
 
     private static void assertFindings(PeriodRecount recount, Model model, LocalDate period) {

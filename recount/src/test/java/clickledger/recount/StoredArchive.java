@@ -5,6 +5,7 @@ import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.RowsDigest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
+import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
@@ -19,19 +20,27 @@ import java.util.function.IntSupplier;
 
 /** Writes a log with the product's own writer, with its digests, and with texts in the fields that bear on no bill. */
 final class StoredArchive {
+    interface Writer {
+        ArchivedSegment write(FileStore store, ShardId shard, RawSegment segment, ArchivedSegment listed);
+    }
+
     private StoredArchive() {}
 
     static List<SegmentFiles> write(List<Row> log, Path folder, IntSupplier segmentRows) {
-        List<SegmentFiles> segments = new ArrayList<>();
+        return write(List.of(), log, folder, segmentRows, new ParquetArchive()::write);
+    }
+
+    /** Goes on behind the segments that hold the log's start. */
+    static List<SegmentFiles> write(
+            List<SegmentFiles> before, List<Row> log, Path folder, IntSupplier segmentRows, Writer writer) {
+        List<SegmentFiles> segments = new ArrayList<>(before);
         try (DiskFileStore store = new DiskFileStore(folder)) {
-            for (int first = 0, end; first < log.size(); first = end) {
+            for (int first = before.isEmpty() ? 0 : (int) before.getLast().endPosition(), end;
+                    first < log.size();
+                    first = end) {
                 end = Math.min(log.size(), first + segmentRows.getAsInt());
-                ArchivedSegment written = new ParquetArchive()
-                        .write(
-                                store,
-                                ShardId.click(0),
-                                new Rows(segments.size(), first, log.subList(first, end)),
-                                null);
+                ArchivedSegment written = writer.write(
+                        store, ShardId.click(0), new Rows(segments.size(), first, log.subList(first, end)), null);
                 RowsDigest digest = new ParquetArchive().digest(store, written);
                 segments.add(new SegmentFiles(
                         written.number(),

@@ -75,7 +75,7 @@ final class ModelRecount implements World.NodeService {
     public CompletableFuture<?> answer(int node, Request<?> request) {
         return switch (request) {
             case Recounting.Prepare _, Recounting.Forget _ -> CompletableFuture.completedFuture(Done.DONE);
-            case Recounting.Recount(ShardId shard, int period, boolean _, boolean _) ->
+            case Recounting.Recount(ShardId shard, int period, boolean _, boolean _, boolean _) ->
                 billed(node, shard, period).thenApply(billed -> new Recounting.Progress(result(billed, period)));
             case Recounting.RecountBuckets(ShardId shard, Sealing.SumBuckets sum) ->
                 billed(node, shard, sum.period()).thenApply(billed -> buckets(billed.within(sum.scope()), sum.bits()));

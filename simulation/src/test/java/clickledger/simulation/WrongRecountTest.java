@@ -45,6 +45,28 @@ class WrongRecountTest {
         assertThat(toldToForget).containsExactly(wrongNode);
     }
 
+    /** As with a bug in the Java that all nodes share, which no second opinion would find. */
+    @Test
+    void quickRecountsThatAreAllWrongSealNothingAndAdjustNothing() {
+        Schedule schedule = new Schedule(3, Setup.small(16, true, 200), real -> real);
+        ModelRecount right = new ModelRecount(schedule.world(), new ArchiveRows());
+        schedule.world()
+                .serveNodeRequests((node, request) -> right.answer(node, request)
+                        .thenApply(answer -> request instanceof Recounting.Recount recount && recount.quick()
+                                ? withoutRows(answer)
+                                : answer));
+        for (int step = 0; step < 10; step++) {
+            schedule.sendThenSkip(20, 6 * 3_600_000);
+        }
+
+        schedule.auditEnd(schedule.sealAll());
+
+        assertThat(schedule.world().nodes())
+                .flatMap(node -> node.report().mends())
+                .map(HostReport.Mended::kind)
+                .contains(Derived.RECOUNT.label());
+    }
+
     /** Otherwise one wrong index, which both recounts had borrowed, could overrule the ledger. */
     @Test
     void onlyASecondOpinionIsToldToBorrowNoIndex() {

@@ -52,7 +52,7 @@ class SealingTest {
     @Test
     void startsTheRecountBeforeTheCutAndSealsOnlyAfterIt() {
         advanceTo(CUT_MS - 1);
-        assertThat(cluster.answered).containsOnlyOnce(new Recounting.Prepare(ShardId.click(0), PERIOD));
+        assertThat(cluster.answered).contains(new Recounting.Prepare(ShardId.click(0), PERIOD));
         assertThat(status().state()).isEqualTo(State.OPEN);
         assertThat(status().waitingFor()).containsExactly("its cut at 2027-07-02T01:00:00Z");
         advanceTo(CUT_MS);
@@ -60,7 +60,7 @@ class SealingTest {
     }
 
     @Test
-    void keepsAHeadStartWhileTheLastSegmentIsListedButNotForEver() {
+    void keepsItsNodeWhileTheLastSegmentIsListedButNotForEver() {
         ScriptedCluster late = new ScriptedCluster(SPEC) {
             @Override
             public <R> CompletableFuture<R> callNode(int node, Request<R> request, long timeoutMs) {

@@ -23,7 +23,9 @@ public enum FormatGate {
     DETOURS(5),
 
     /** A large file is copied as a stream, on a connection of its own. Until then it comes in chunks. */
-    STREAMED_FILES(5);
+    STREAMED_FILES(5),
+    /** Two replicas of each click shard recount a period as its files land. Until then one recounts it at the cut, by the SQL alone. */
+    QUICK_RECOUNT(5);
 
     private final int since;
 

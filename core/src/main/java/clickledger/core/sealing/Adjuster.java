@@ -134,7 +134,7 @@ final class Adjuster {
     }
 
     /** Which sums of zero a recount lists depends on how it was sliced. */
-    private static Set<PartitionSum> figures(Result recount) {
+    static Set<PartitionSum> figures(Result recount) {
         return recount.partitions().stream()
                 .filter(sum -> !sum.total().equals(Amounts.ZERO) || sum.digest() != 0)
                 .collect(Collectors.toSet());

@@ -20,14 +20,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets one click shard recounted by one of its replicas. It stays with a node, which keeps the work done so far, until
  * that has lost the work, or has not served or answered for a while. A node whose recount stands still doesn't answer. One that is
- * left in the middle goes on, and the first to finish counts.
+ * left in the middle goes on, and the first to finish counts. A quick recount is prepared on two nodes, and the second is asked as soon
+ * as the first is not done at once.
  */
 final class Recounter {
     private static final int NO_NODE = -1;
     private static final long PATIENCE_MS = 5000;
 
-    /** The other replicas most likely wait for the same listing, and have no head start. */
+    /** The other replicas most likely wait for the same listing. */
     private static final long ARCHIVE_PATIENCE_MS = 30_000;
+
+    /** By then a replica that still waits for the listing is more likely to lag by itself. */
+    private static final long PREPARED_ARCHIVE_PATIENCE_MS = 5000;
 
     private static final long POLL_TIMEOUT_MS = 5000;
     private static final long KEEP_TIMEOUT_MS = 10_000;
@@ -37,12 +41,14 @@ final class Recounter {
     private final ShardId shard;
     private final int period;
     private final RecountNodes nodes;
+    private final boolean quick;
     private final @Nullable Recounter toAvoid;
-    /** The nodes whose last word was that the recount is running. */
+    /** The nodes whose last word was that the recount is running, or that have prepared it. */
     private final SortedSet<Integer> running = new TreeSet<>();
 
     private final Set<Integer> beingAsked = new HashSet<>();
 
+    private List<Integer> prepared = List.of();
     private int finishedOn = NO_NODE;
     private int turn;
     private int node = NO_NODE;
@@ -56,7 +62,14 @@ final class Recounter {
     private long keepPatienceMs = FIRST_KEEP_PATIENCE_MS;
 
     /** With {@code toAvoid}, it gives a second opinion and never uses that one's node. */
-    Recounter(ReplicaContext context, ShardId shard, int period, RecountNodes nodes, @Nullable Recounter toAvoid) {
+    Recounter(
+            ReplicaContext context,
+            ShardId shard,
+            int period,
+            RecountNodes nodes,
+            boolean quick,
+            @Nullable Recounter toAvoid) {
+        this.quick = quick;
         this.nodes = nodes;
         this.context = context;
         this.shard = shard;
@@ -73,11 +86,13 @@ final class Recounter {
     }
 
     Recounter secondOpinion() {
-        return new Recounter(context, shard, period, nodes, this);
+        return new Recounter(context, shard, period, nodes, false, this);
     }
 
     void prepare() {
-        Futures.mayBeRefused(call(new Recounting.Prepare(shard, period), POLL_TIMEOUT_MS));
+        prepared = nodes.followers(shard);
+        prepared.forEach(follower -> Futures.mayBeRefused(
+                context.shards().callNode(follower, new Recounting.Prepare(shard, period), POLL_TIMEOUT_MS)));
     }
 
     /** Fails unless the recount has finished. */
@@ -86,7 +101,7 @@ final class Recounter {
             turnTo(finishedOn);
         }
         finishedOn = NO_NODE;
-        Recounting.Recount request = new Recounting.Recount(shard, period, true, toAvoid != null);
+        Recounting.Recount request = new Recounting.Recount(shard, period, true, toAvoid != null, quick);
         askThoseLeft(request);
         CompletableFuture<Recounting.Progress> answer = call(request, POLL_TIMEOUT_MS);
         int asked = node;
@@ -94,6 +109,7 @@ final class Recounter {
             Recounting.Result result = progress.result();
             if (result == null) {
                 running.add(asked);
+                askThosePrepared();
                 throw new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "running on node " + asked + (lastFailure == null ? "" : ", after " + lastFailure));
@@ -102,6 +118,11 @@ final class Recounter {
             lastFailure = null;
             return result;
         });
+    }
+
+    private void askThosePrepared() {
+        running.addAll(prepared);
+        prepared = List.of();
     }
 
     private void askThoseLeft(Recounting.Recount request) {
@@ -173,6 +194,9 @@ final class Recounter {
             }
             Refusal refusal = Refusal.of(failure);
             long patienceMs = begins(refusal, Recounting.NOT_YET_ARCHIVED) ? ARCHIVE_PATIENCE_MS : PATIENCE_MS;
+            if (patienceMs == PATIENCE_MS || (asked == node && hasFailedFor(PREPARED_ARCHIVE_PATIENCE_MS))) {
+                askThosePrepared();
+            }
             if (asked == node && (begins(refusal, Recounting.FAILED) || hasFailedFor(patienceMs))) {
                 moveOn();
             }
@@ -185,9 +209,10 @@ final class Recounter {
     }
 
     private List<Integer> candidates() {
-        return nodes.inTurn(shard).stream()
-                .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
-                .toList();
+        return (quick ? nodes.followersFirst(shard) : nodes.inTurn(shard))
+                .stream()
+                        .filter(candidate -> toAvoid == null || candidate != toAvoid.node)
+                        .toList();
     }
 
     private void turnTo(int next) {

@@ -28,20 +28,28 @@ public final class Recounting {
 
     private Recounting() {}
 
-    /** A hint to count what is archived of the period so far, so that little is left at the cut. Answered at once. */
+    /** A hint to go on with the quick recount of the period, as far as it is archived. It is repeated all day, and answered at once. */
     @Format("recount.prepare")
     public record Prepare(ShardId shard, int period) implements Request<Done> {}
 
     /** Starts the recount or joins it. It is answered within about two seconds, finished or not. {@code withSources} is always true.
-     * With {@code ownIndexes} it fails if it has used an index that another node made. */
+     * With {@code ownIndexes} it fails if it has used an index that another node made. A {@code quick} one may only confirm the
+     * ledger. Any other is by the SQL alone, and so are the answers to the requests below. */
     @Format("recount.run")
     public record Recount(
             ShardId shard,
             int period,
             @Since(3) boolean withSources,
-            @Since(4) boolean ownIndexes) implements Request<Progress> {}
+            @Since(4) boolean ownIndexes,
+            @Since(5) boolean quick)
+            implements Request<Progress> {
+        /** By the SQL alone. */
+        public Recount(ShardId shard, int period, boolean withSources, boolean ownIndexes) {
+            this(shard, period, withSources, ownIndexes, false);
+        }
+    }
 
-    /** Others have overruled the node's recount, so it drops that and its indexes of old rows, which may be the cause. */
+    /** Others have overruled the node's recount, so it drops that, its notes and its indexes of old rows, which may be the cause. */
     @Format(value = "recount.forget", since = 2)
     public record Forget(ShardId shard) implements Request<Done> {}
 

@@ -5,6 +5,7 @@ import static clickledger.core.replica.Futures.each;
 import clickledger.core.backup.GapKeeper;
 import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.credits.CreditKeeper;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
@@ -16,6 +17,7 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
+import clickledger.core.replica.Derived;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -26,19 +28,19 @@ import clickledger.core.time.ClusterClock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one period from its grace time to its seal, on the control shard's leader. It works in rounds. A round
  * compares the recount with the ledger, and then either adjusts some of what differs or closes and seals. A round may
  * fail anywhere, and two leaders may run rounds at once: a ledger shard takes an adjustment or a close only in the very
- * state that was compared.
+ * state that was compared. Quick recounts seal a period that the ledger has right. On any difference the SQL recounts it alone, and decides.
  */
 final class Sealer {
     private static final long LEDGER_TIMEOUT_MS = 10_000;
     private static final long CLOCK_POLL_MS = 200;
 
-    /** How long before the cut the recount of what is archived by then starts, unless the grace time is shorter. */
-    private static final long HEAD_START_MS = 30 * 60_000;
+    private static final long PREPARE_EVERY_MS = 2000;
 
     private final ControlContext control;
     private final ReplicaContext context;
@@ -54,7 +56,13 @@ final class Sealer {
     private ShardMap map;
     private List<Recounter> recounters = List.of();
     private Adjuster adjuster;
-    private boolean prepared;
+    private long nextPrepareMs;
+
+    /** Whether the recounters give quick recounts, which may only confirm the ledger. */
+    private boolean quick;
+
+    /** The quick recounts that did not, until the SQL has had its say. */
+    private @Nullable ByShard<Result> doubted;
 
     Sealer(
             ControlContext control,
@@ -86,9 +94,15 @@ final class Sealer {
         recounters = map.clickShards().stream()
                 .map(shard -> shard.index() < known.size()
                         ? known.get(shard.index())
-                        : new Recounter(context, shard, period, nodes, null))
+                        : new Recounter(context, shard, period, nodes, quick, null))
                 .toList();
         adjuster = new Adjuster(context, period, waits, recounters);
+    }
+
+    private void askAnew(boolean quickly) {
+        quick = quickly;
+        recounters = List.of();
+        ask(map);
     }
 
     /** A node's map only saves a round, and tells of a birth that both its shards have lost. */
@@ -123,14 +137,17 @@ final class Sealer {
     private void awaitCut() {
         BillingCalendar calendar = context.spec().calendar();
         long leftMs = calendar.cutMs(period) - clock.nowMs().orElse(0);
+        if (!quick && context.allows(FormatGate.QUICK_RECOUNT)) {
+            askAnew(true);
+        }
         if (leftMs <= 0 && gaps.hindrance().isEmpty()) {
             context.loop()
                     .orStop(credits.agree()
                             .thenCompose(_ -> waits.until("the recount and the ledger to agree", this::round)));
             return;
         }
-        if (!prepared && leftMs <= Math.min(HEAD_START_MS, calendar.graceMs())) {
-            prepared = true;
+        if (quick && clock.nowMs().isPresent() && context.loop().elapsedMs() >= nextPrepareMs) {
+            nextPrepareMs = context.loop().elapsedMs() + PREPARE_EVERY_MS;
             askThoseHeardOf();
             recounters.forEach(Recounter::prepare);
         }
@@ -170,6 +187,14 @@ final class Sealer {
                 .forEach(sums -> sums.partitions()
                         .forEach(sum -> partitions.addLedger(sum.partition(), sum.total(), sum.digest())));
         List<Integer> differing = List.copyOf(partitions.differing().keySet());
+        if (!differing.isEmpty() && quick) {
+            doubted = recounts;
+            askAnew(false);
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "recounting by the SQL alone, after " + differing.size() + " partitions differed");
+        }
+        reportOverruled(recounts);
         if (!differing.isEmpty()) {
             return adjuster.adjust(differing, recounts, billed).thenApply(_ -> {
                 throw new Refusal(
@@ -193,6 +218,20 @@ final class Sealer {
                         gaps.gapsOf(period),
                         credits.sealed(),
                         chain.last())));
+    }
+
+    private void reportOverruled(ByShard<Result> bySql) {
+        for (ShardId shard : map.clickShards()) {
+            if (doubted != null
+                    && doubted.has(shard)
+                    && !Adjuster.figures(doubted.get(shard)).equals(Adjuster.figures(bySql.get(shard)))) {
+                context.mended(
+                        Derived.RECOUNT,
+                        "the quick recount of " + BillingCalendar.name(period) + " of " + shard
+                                + " differed from the SQL's, which counts");
+            }
+        }
+        doubted = null;
     }
 
     /** A seal is for good, so no hash in it rests on one replica. */

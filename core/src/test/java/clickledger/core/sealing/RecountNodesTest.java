@@ -33,6 +33,19 @@ class RecountNodesTest {
         assertThat(chosen).doesNotContain(1).allMatch(node -> Collections.frequency(chosen, node) <= 2);
     }
 
+    @Test
+    void eachNodeFollowsTwoShardsWhoeverIsAvoided() {
+        RecountNodes nodes = new RecountNodes(new Grown(1), SHARDS);
+
+        assertThat(SHARDS).map(shard -> nodes.followers(shard).get(0)).doesNotHaveDuplicates();
+        assertThat(SHARDS).map(shard -> nodes.followers(shard).get(1)).doesNotHaveDuplicates();
+        assertThat(SHARDS)
+                .map(nodes::followers)
+                .isEqualTo(SHARDS.stream()
+                        .map(new RecountNodes(new Grown(0), SHARDS)::followers)
+                        .toList());
+    }
+
     /** Shards 0, 9 and 18 share three nodes, and so on. */
     private record Grown(int avoided) implements Shards {
         @Override

@@ -5,8 +5,8 @@ import clickledger.recount.EngineException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * How often DuckDB has failed the recount of each shard's latest period. It can also crash the process, or hang until that is
  * restarted, so a file counts work as failed for as long as it runs. The count only chooses a plan, so losing it costs only time.
- * For one thread.
+ * For one thread at a time in each shard.
  */
 final class EngineFailures {
     private record Count(int period, int failures) {}
@@ -25,7 +25,7 @@ final class EngineFailures {
     private static final Pattern STORED = Pattern.compile("(\\d{1,9}) (\\d{1,9})");
 
     private final Path folder;
-    private final Map<ShardId, Count> counts = new HashMap<>();
+    private final Map<ShardId, Count> counts = new ConcurrentHashMap<>();
 
     EngineFailures(Path folder) {
         this.folder = folder;

@@ -141,6 +141,10 @@ public final class FindingLists {
         return BEING_MADE.equals(refusal.getMessage());
     }
 
+    void forget(ShardId shard, int period) {
+        forget(list(shard, period));
+    }
+
     boolean holds(ShardId shard, int period) {
         return held.contains(list(shard, period));
     }

@@ -49,7 +49,10 @@ final class ManifestWindow {
 
     /** Reads the window again, and returns the stamp up to which this replica holds the archive without a gap. */
     long refresh() {
-        ArchiveManifest manifest = read();
+        return heldThroughMs(read());
+    }
+
+    static long heldThroughMs(ArchiveManifest manifest) {
         return manifest.segments().stream()
                 .filter(segment -> manifest.missing().contains(segment.number()))
                 .mapToLong(ArchivedSegment::firstStampMs)

@@ -24,6 +24,7 @@ import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
 import clickledger.recount.EngineException;
 import clickledger.recount.Limits;
+import clickledger.recount.Notes;
 import clickledger.recount.Plan;
 import clickledger.recount.Scratch;
 import java.nio.file.Path;
@@ -34,17 +35,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recounts the archives of this node's click replicas for the control shard. One recount runs at a time, so the limits
- * hold for the node. It keeps the work on one period of each shard, and only its indexes across a restart.
+ * Recounts the archives of this node's click replicas for the control shard. One slice runs at a time ahead of a cut, and one recount after
+ * it. It keeps the work on one period of each shard, by each way of counting, and only its notes and indexes across a restart.
  */
 public final class RecountService implements AutoCloseable {
     private record Job(CompletableFuture<Result> result) {}
+
+    private record Work(ShardId shard, boolean quick) {}
 
     private static final String FINDINGS = "findings";
     private static final Logger LOG = LoggerFactory.getLogger(RecountService.class);
@@ -69,8 +73,16 @@ public final class RecountService implements AutoCloseable {
     /** Running, or just finished. Guarded by this. */
     private final Map<Recount, Job> jobs = new HashMap<>();
 
-    /** Used by the worker alone. */
-    private final Map<ShardId, ShardRecount> recounts = new HashMap<>();
+    /** A slice ahead of the cut may first have to index two months, and must hold up no other shard's seal. */
+    private final RecountThread ahead;
+
+    private final Following following;
+    private final NoteFolders notes;
+
+    /** A shard's are guarded by its lock. */
+    private final Map<Work, ShardRecount> recounts = new ConcurrentHashMap<>();
+
+    private final Map<ShardId, Object> locks = new ConcurrentHashMap<>();
 
     private final EngineFailures failures;
 
@@ -83,7 +95,7 @@ public final class RecountService implements AutoCloseable {
         this(spec, archives, limits, limits.threads(), scratch, standstill);
     }
 
-    /** @param mostThreads for a recount that had no head start, on a node that has cores to spare */
+    /** @param mostThreads for a recount that begins after the cut, on a node that has cores to spare */
     private RecountService(
             ClusterSpec spec,
             LocalArchives archives,
@@ -93,6 +105,10 @@ public final class RecountService implements AutoCloseable {
             Duration standstill) {
         this.mostThreads = mostThreads;
         worker = new RecountThread("recount", MAX_QUEUED_TASKS, standstill);
+        ahead = new RecountThread("recount-ahead", MAX_QUEUED_TASKS, standstill);
+        following = new Following(
+                spec.calendar(), archives, Notes.Room.within(limits).rows(), this::advance);
+        notes = new NoteFolders(scratch);
         this.spec = spec;
         this.archives = archives;
         this.limits = limits;
@@ -131,9 +147,16 @@ public final class RecountService implements AutoCloseable {
     }
 
     public CompletableFuture<Done> prepare(Prepare request) {
-        // A failure is logged, and the recount at the cut starts afresh.
-        var _ = run(request.shard(), request.period(), limits, ShardRecount::advance);
+        following.goOn(request);
         return CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    private CompletableFuture<Following.Reached> advance(Prepare request) {
+        return run(ahead, new Work(request.shard(), true), request.period(), limits, recount -> {
+            Following.Reached reached = recount.advanceOneSlice();
+            recount.indexAhead();
+            return reached;
+        });
     }
 
     public CompletableFuture<Progress> recount(Recount request) {
@@ -154,8 +177,11 @@ public final class RecountService implements AutoCloseable {
         LOG.warn("Other nodes have overruled this one's recount of {}, so its indexes are made again", request.shard());
         jobs.keySet().removeIf(job -> job.shard().equals(request.shard()));
         return worker.submit(() -> {
-            discard(request.shard());
-            Scratch.delete(scratch.resolve(ShardRecount.INDEXES));
+            synchronized (lockOf(request.shard())) {
+                discard(new Work(request.shard(), false));
+                discardQuick(request.shard());
+                Scratch.delete(scratch.resolve(ShardRecount.INDEXES));
+            }
             return Done.DONE;
         });
     }
@@ -182,6 +208,7 @@ public final class RecountService implements AutoCloseable {
     @Override
     public void close() {
         worker.close();
+        ahead.close();
         findings.close();
     }
 
@@ -195,8 +222,13 @@ public final class RecountService implements AutoCloseable {
     private synchronized Job startJob(Recount request) {
         // A second opinion by the same plan would repeat a wrong result of the engine.
         Limits ifNew = request.ownIndexes() ? urgent().withPlan(Plan.PLAIN) : urgent();
-        Job job = new Job(run(request.shard(), request.period(), ifNew, recount -> {
-            findings.keep(request.shard(), recount.finish());
+        Work work = new Work(request.shard(), request.quick());
+        Job job = new Job(run(worker, work, request.period(), ifNew, recount -> {
+            recount.finish();
+            if (!request.quick()) {
+                overruleQuick(request.shard(), recount);
+            }
+            findings.keep(request.shard(), recount);
             if (request.ownIndexes()) {
                 recount.requireOwnIndexes();
             }
@@ -204,7 +236,7 @@ public final class RecountService implements AutoCloseable {
         }));
         jobs.put(request, job);
         // The seal doesn't wait for this. A failure is logged, and a recount makes the indexes that it lacks.
-        var _ = run(request.shard(), request.period(), urgent(), ShardRecount::indexAhead);
+        var _ = run(worker, work, request.period(), urgent(), ShardRecount::indexAhead);
         Futures.whenDone(
                 job.result(),
                 (_, failure) -> CompletableFuture.delayedExecutor(
@@ -213,13 +245,28 @@ public final class RecountService implements AutoCloseable {
         return job;
     }
 
+    private void overruleQuick(ShardId shard, ShardRecount bySql) {
+        ShardRecount quick = recounts.get(new Work(shard, true));
+        if (quick != null && quick.period() == bySql.period() && quick.isFinished() && !quick.agreesWith(bySql)) {
+            LOG.warn("The quick recount of {} differs from the SQL's, so its notes are made again", shard);
+            forget(new Recount(shard, bySql.period(), true, false, true));
+            findings.forget(shard, bySql.period());
+            discardQuick(shard);
+        }
+    }
+
+    private synchronized void forget(Recount request) {
+        jobs.remove(request);
+    }
+
     private synchronized void forget(Recount request, Job job) {
         jobs.remove(request, job);
     }
 
     private <T> CompletableFuture<T> whenWhole(ShardId shard, int period, Function<ShardRecount, T> query) {
         return requireWhole(shard, period)
-                .thenCompose(_ -> run(shard, period, urgent(), recount -> query.apply(recount.finish())));
+                .thenCompose(_ -> run(
+                        worker, new Work(shard, false), period, urgent(), recount -> query.apply(recount.finish())));
     }
 
     /** Refuses at once, where a recount would first wait for its turn. */
@@ -247,20 +294,29 @@ public final class RecountService implements AutoCloseable {
     }
 
     /** @param ifNew a recount keeps the limits with which it began */
-    private <T> CompletableFuture<T> run(ShardId shard, int period, Limits ifNew, Function<ShardRecount, T> work) {
-        return worker.submit(() -> {
-            Limits next = ifNew.afterFailures(failures.of(shard, period));
-            try {
-                return failures.counting(shard, period, () -> work.apply(recountOf(shard, period, next)));
-            } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
-                throw refusalFor(shard, period, ifNew, failure);
+    private <T> CompletableFuture<T> run(
+            RecountThread thread, Work work, int period, Limits ifNew, Function<ShardRecount, T> step) {
+        ShardId shard = work.shard();
+        return thread.submit(() -> {
+            synchronized (lockOf(shard)) {
+                Limits next = ifNew.afterFailures(failures.of(shard, period));
+                try {
+                    return failures.counting(shard, period, () -> step.apply(recountOf(work, period, next)));
+                } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
+                    throw refusalFor(work, period, ifNew, failure);
+                }
             }
         });
     }
 
-    private Refusal refusalFor(ShardId shard, int period, Limits ifNew, Throwable failure) {
+    private Object lockOf(ShardId shard) {
+        return locks.computeIfAbsent(shard, _ -> new Object());
+    }
+
+    private Refusal refusalFor(Work work, int period, Limits ifNew, Throwable failure) {
+        ShardId shard = work.shard();
         Throwable cause = Refusal.unwrap(failure);
-        ShardRecount recount = recounts.get(shard);
+        ShardRecount recount = recounts.get(work);
         if (cause instanceof Refusal && (recount == null || recount.isSound())) {
             // The replica was not ready, and the next request goes on from here.
             return new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
@@ -272,16 +328,24 @@ public final class RecountService implements AutoCloseable {
         if (!worker.isClosed()) {
             LOG.warn("The recount of {} for {} failed{}", shard, BillingCalendar.name(period), outlook, failure);
         }
-        discard(shard);
+        discard(work);
         return new Refusal(Refusal.Code.UNAVAILABLE, Recounting.FAILED + cause.getMessage() + outlook);
     }
 
-    private ShardRecount recountOf(ShardId shard, int period, Limits ifNew) {
-        ShardRecount recount = recounts.get(shard);
+    private ShardRecount recountOf(Work work, int period, Limits ifNew) {
+        ShardRecount recount = recounts.get(work);
         if (recount == null || recount.period() != period) {
-            discard(shard);
-            recount = newRecount(shard, period, null, archives, ifNew);
-            recounts.put(shard, recount);
+            discard(work);
+            // The check of a sealed period may still ask the SQL's for its duplicates.
+            Work other = new Work(work.shard(), !work.quick());
+            if (recounts.containsKey(other) && recounts.get(other).period() < period - 1) {
+                discard(other);
+            }
+            recount = newRecount(work.shard(), period, null, archives, ifNew);
+            recounts.put(work, recount);
+            if (work.quick()) {
+                recount.withNotes(notes.of(work.shard()), Notes.Room.within(limits));
+            }
         }
         return recount;
     }
@@ -291,8 +355,16 @@ public final class RecountService implements AutoCloseable {
         return new ShardRecount(spec, shard, period, carried, from, within, scratch);
     }
 
-    private void discard(ShardId shard) {
-        ShardRecount recount = recounts.remove(shard);
+    private void discardQuick(ShardId shard) {
+        discard(new Work(shard, true));
+        Scratch.delete(notes.of(shard));
+    }
+
+    private void discard(Work work) {
+        if (work.quick()) {
+            following.startOver(work.shard());
+        }
+        ShardRecount recount = recounts.remove(work);
         if (recount != null) {
             recount.close();
         }

@@ -25,6 +25,7 @@ import clickledger.recount.HandOver;
 import clickledger.recount.Hashing;
 import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
+import clickledger.recount.Notes;
 import clickledger.recount.OldRows;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.PeriodRecount;
@@ -45,7 +46,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -54,9 +57,12 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard's recount of one period, in the cluster's terms. The recount module knows none of them. */
 final class ShardRecount implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRecount.class);
     private static final long MINUTE_MS = 60_000;
     static final String INDEXES = "index";
 
@@ -74,6 +80,7 @@ final class ShardRecount implements AutoCloseable {
     private final long firstStampMs;
     private final long cutMs;
     private final SourceSums sources;
+    private final ServiceDays days;
     private @Nullable Written written;
     private @Nullable String doneWithout;
 
@@ -119,7 +126,7 @@ final class ShardRecount implements AutoCloseable {
                                 carriedOf(SegmentFiles.Kind.ATTEMPTS, carried),
                                 carriedOf(SegmentFiles.Kind.VERDICTS, carried)));
         this.recount = start.apply(share());
-        ServiceDays days = new ServiceDays(
+        this.days = new ServiceDays(
                 LocalDate.ofEpochDay(period),
                 IntStream.range(0, ServiceDays.COUNT)
                         .mapToObj(back -> calendar.startMs(period - back))
@@ -135,6 +142,20 @@ final class ShardRecount implements AutoCloseable {
                         .toList();
         this.inherited =
                 carried == null && firstStampMs > borders.firstStampMs() ? start.apply(share().withInherited()) : null;
+    }
+
+    /** Makes it a quick recount. Call it before it advances. */
+    void withNotes(Path folder, Notes.Room room) {
+        Notes notes = new Notes(
+                folder,
+                days,
+                room,
+                failure -> LOG.warn(
+                        "A slice of the quick recount of {} for {} failed, and is counted in another way",
+                        id,
+                        BillingCalendar.name(period),
+                        failure));
+        wholeHistory().forEach(part -> part.use(notes));
     }
 
     int period() {
@@ -161,13 +182,45 @@ final class ShardRecount implements AutoCloseable {
     /** Counts as far as this replica holds the archive without a gap. */
     ShardRecount advance() {
         return reportingDamage(() -> {
-            long heldThroughMs = window.refresh();
-            recount.update(share());
+            long heldThroughMs = refresh();
             recount.advance(manifest, heldThroughMs);
             if (inherited != null) {
                 inherited.advance(manifest, Math.min(heldThroughMs, firstStampMs));
             }
         });
+    }
+
+    /** The same, but for one slice at most. */
+    Following.Reached advanceOneSlice() {
+        reportingDamage(() -> {
+            long heldThroughMs = refresh();
+            PeriodRecount part = firstUnfinished();
+            part.advanceOneSlice(
+                    manifest, part.equals(recount) ? heldThroughMs : Math.min(heldThroughMs, firstStampMs));
+        });
+        return new Following.Reached(
+                period, firstUnfinished().throughMs(), wholeHistory().allMatch(PeriodRecount::isQuick));
+    }
+
+    private PeriodRecount firstUnfinished() {
+        return inherited != null && inherited.throughMs() < Math.min(firstStampMs, cutMs) ? inherited : recount;
+    }
+
+    private long refresh() {
+        long heldThroughMs = window.refresh();
+        recount.update(share());
+        return heldThroughMs;
+    }
+
+    /** Whether both bill and report the same. Both must be finished. */
+    boolean agreesWith(ShardRecount other) {
+        return figures().equals(other.figures());
+    }
+
+    private List<Object> figures() {
+        Map<Integer, Totals> partitions = new HashMap<>(recount.partitions());
+        partitions.values().removeIf(Totals.ZERO::equals);
+        return List.of(partitions, recount.counts());
     }
 
     /** Work for the next period, which would otherwise do it when it has less time. */
@@ -178,11 +231,14 @@ final class ShardRecount implements AutoCloseable {
     /** Counts up to the cut, or fails. */
     ShardRecount finish() {
         advance();
-        if (recount.throughMs() < cutMs
-                || (inherited != null && inherited.throughMs() < Math.min(firstStampMs, cutMs))) {
+        if (!isFinished()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this replica lacks segments from before the cut");
         }
         return this;
+    }
+
+    boolean isFinished() {
+        return firstUnfinished().equals(recount) && recount.throughMs() >= cutMs;
     }
 
     /** It leaves the carried files and the table by source in the replica's folder. */

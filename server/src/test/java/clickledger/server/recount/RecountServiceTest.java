@@ -171,6 +171,41 @@ class RecountServiceTest {
     }
 
     @Test
+    void aQuickRecountGivesWhatTheSqlGivesAndItsListToo() {
+        archive("a", 1, START_MS - 1_000_000);
+        archive("a", 1, START_MS);
+        archive("b", 1, START_MS);
+        archive("b", 2, START_MS + 1);
+
+        Recounting.Result quick = quickResult();
+
+        assertThat(scratch.resolve("notes").resolve(SHARD.toString())).isNotEmptyDirectory();
+        assertThat(service.findings(new FindingLists.Read(SHARD, PERIOD, true, 0, 10, null))
+                        .join()
+                        .conflicts())
+                .hasSize(1);
+        assertThat(quick).isEqualTo(result());
+    }
+
+    /** The note of one of yesterday's files is another's, so its checksums hold, and a duplicate is missed. */
+    @Test
+    void theSqlOverrulesAQuickRecountAndItsNotes() throws IOException {
+        archive("a", 1, START_MS - 1_000_000);
+        archive("b", 1, START_MS - 1_000_000);
+        archive("a", 1, START_MS);
+        Recounting.Result right = quickResult();
+        Path notes = scratch.resolve("notes").resolve(SHARD.toString());
+        Files.write(
+                notes.resolve(segments.get(0).attempts().sha256() + ".note"),
+                Files.readAllBytes(notes.resolve(segments.get(1).attempts().sha256() + ".note")));
+        restartWith(Plan.USUAL);
+        assertThat(quickResult().partitions()).isNotEqualTo(right.partitions());
+
+        assertThat(result()).isEqualTo(right);
+        assertThat(quickResult()).isEqualTo(right);
+    }
+
+    @Test
     void aReplicaThatBeginsToWarmInTheMiddleOfASliceIsAwaited() {
         archive("long ago", 1, START_MS - 9 * DAY_MS);
         archive("a", 1, START_MS);
@@ -650,11 +685,17 @@ class RecountServiceTest {
 
     /** Each request waits for the recount, for a while. */
     private Recounting.Result result(boolean ownIndexes) {
+        return result(new Recounting.Recount(SHARD, PERIOD, true, ownIndexes));
+    }
+
+    private Recounting.Result quickResult() {
+        return result(new Recounting.Recount(SHARD, PERIOD, true, false, true));
+    }
+
+    private Recounting.Result result(Recounting.Recount request) {
         Recounting.Result result = null;
         while (result == null) {
-            result = service.recount(new Recounting.Recount(SHARD, PERIOD, true, ownIndexes))
-                    .join()
-                    .result();
+            result = service.recount(request).join().result();
         }
         return result;
     }
