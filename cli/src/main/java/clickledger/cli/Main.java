@@ -43,7 +43,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -54,8 +56,9 @@ import picocli.CommandLine.ScopeType;
         description = "Counts and bills ad clicks, exactly.",
         versionProvider = Main.Version.class,
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             LocalCommand.class,
             InitCommand.class,
             FoundCommand.class,
@@ -84,9 +87,8 @@ import picocli.CommandLine.ScopeType;
             SetAsideCommand.class,
             NodeCommand.class,
             NodesCommand.class,
-            UpgradeCommand.class,
-        })
-public final class Main {
+            UpgradeCommand.class);
+
     /** A subcommand that a module above this one brings, as a {@link ServiceLoader} provider. */
     public interface Subcommand {}
 
@@ -100,14 +102,35 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        CommandLine command =
-                commandLine().setOut(StandardOutput.open()).setErr(new PrintWriter(System.err, true, UTF_8));
+        CommandLine command = commandLine(subcommandsFor(args))
+                .setOut(StandardOutput.open())
+                .setErr(new PrintWriter(System.err, true, UTF_8));
         System.exit(command.execute(args.length == 0 ? new String[] {"--help"} : args));
     }
 
     public static CommandLine commandLine() {
+        return commandLine(subcommands().toList());
+    }
+
+    /** Just the one that is named, if any is: reading the options of all takes most of a short command's time. */
+    static List<Class<?>> subcommandsFor(String... args) {
+        return subcommands()
+                .filter(type -> args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .findFirst()
+                .<List<Class<?>>>map(List::of)
+                .orElseGet(() -> subcommands().toList());
+    }
+
+    private static Stream<Class<?>> subcommands() {
+        return Stream.concat(
+                SUBCOMMANDS.stream(),
+                ServiceLoader.load(Subcommand.class).stream().map(ServiceLoader.Provider::type));
+    }
+
+    private static CommandLine commandLine(List<Class<?>> subcommands) {
         CommandLine root = new CommandLine(new Main());
-        ServiceLoader.load(Subcommand.class).forEach(root::addSubcommand);
+        subcommands.forEach(root::addSubcommand);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, Main::localPath)
