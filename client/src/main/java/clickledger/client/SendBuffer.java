@@ -4,17 +4,23 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Counts the bytes of unconfirmed items, and makes writers wait in turn when there are too many.
  *
  * <p>The writes between two flushes are a generation. A flush waits only for the generations before it, so other
  * threads can't hold it up by writing on.
+ *
+ * <p>Whoever frees room hands it to the writers that wait. If each had to wake and take its own, later ones would queue behind it however
+ * much room there was, and a few busy threads would never leave that queue.
  */
 final class SendBuffer {
+    private static final String CLOSED = "the client is closed";
+
     private final long capacityBytes;
-    private final Deque<Thread> waitingWriters = new ArrayDeque<>();
+    private final Deque<Waiting> waitingWriters = new ArrayDeque<>();
     /** Oldest first. The last takes new writes, and the first has unconfirmed ones unless it is the last. */
     private final Deque<Generation> generations = new ArrayDeque<>();
 
@@ -37,6 +43,8 @@ final class SendBuffer {
         }
     }
 
+    private record Waiting(int bytes, CompletableFuture<Room> room) {}
+
     private static final class Generation {
         private final long number;
         private int writes;
@@ -52,16 +60,27 @@ final class SendBuffer {
         generations.add(new Generation(0));
     }
 
-    synchronized Room reserve(int bytes) {
-        if (!waitingWriters.isEmpty() || !fits(bytes)) {
-            awaitTurn(bytes);
+    /** Without turns, a large batch would wait for as long as small items keep coming. */
+    Room reserve(int bytes) {
+        Waiting writer;
+        synchronized (this) {
+            if (closed) {
+                throw new IllegalStateException(CLOSED);
+            }
+            if (waitingWriters.isEmpty() && fits(bytes)) {
+                return take(bytes);
+            }
+            writer = new Waiting(bytes, new CompletableFuture<>());
+            waitingWriters.add(writer);
         }
-        if (closed) {
-            throw new IllegalStateException("the client is closed");
+        try {
+            return writer.room().get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(CLOSED, e);
+        } catch (InterruptedException e) {
+            withdraw(writer);
+            throw interrupted();
         }
-        usedBytes += bytes;
-        generations.getLast().writes++;
-        return new Room(generations.getLast(), bytes);
     }
 
     void release(Room room) {
@@ -74,7 +93,7 @@ final class SendBuffer {
             room.generation.writes--;
         }
         dropConfirmedGenerations();
-        notifyAll();
+        admitWaiting();
     }
 
     /** Returns the number of the generation that holds the latest writes, and starts the next. */
@@ -88,12 +107,19 @@ final class SendBuffer {
 
     /** Waits until this generation and all earlier ones have their outcomes. */
     synchronized void awaitGeneration(long number) {
-        await(() -> generations.getFirst().number > number);
+        try {
+            while (generations.getFirst().number <= number) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw interrupted();
+        }
     }
 
     synchronized void close() {
         closed = true;
-        notifyAll();
+        waitingWriters.forEach(writer -> writer.room().completeExceptionally(new IllegalStateException(CLOSED)));
+        waitingWriters.clear();
     }
 
     /** Something larger than the whole buffer is let through alone. */
@@ -101,32 +127,37 @@ final class SendBuffer {
         return usedBytes == 0 || usedBytes + bytes <= capacityBytes;
     }
 
-    /** Without turns, a large batch would wait for as long as small items keep coming. */
-    private void awaitTurn(int bytes) {
-        Thread writer = Thread.currentThread();
-        waitingWriters.add(writer);
-        try {
-            await(() -> closed || (writer.equals(waitingWriters.getFirst()) && fits(bytes)));
-        } finally {
-            waitingWriters.remove(writer);
-            notifyAll();
+    private Room take(int bytes) {
+        usedBytes += bytes;
+        generations.getLast().writes++;
+        return new Room(generations.getLast(), bytes);
+    }
+
+    private void admitWaiting() {
+        while (!waitingWriters.isEmpty() && fits(waitingWriters.getFirst().bytes())) {
+            Waiting writer = waitingWriters.removeFirst();
+            writer.room().complete(take(writer.bytes()));
         }
+    }
+
+    /** It may have been given its room meanwhile. */
+    private synchronized void withdraw(Waiting writer) {
+        waitingWriters.remove(writer);
+        release(
+                writer.room().isDone() && !writer.room().isCompletedExceptionally()
+                        ? List.of(writer.room().join())
+                        : List.of());
     }
 
     private void dropConfirmedGenerations() {
         while (generations.getFirst().ended && generations.getFirst().writes == 0) {
             generations.removeFirst();
+            notifyAll();
         }
     }
 
-    private void await(BooleanSupplier condition) {
-        try {
-            while (!condition.getAsBoolean()) {
-                wait();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted while waiting for confirmations");
-        }
+    private static CancellationException interrupted() {
+        Thread.currentThread().interrupt();
+        return new CancellationException("interrupted while waiting for confirmations");
     }
 }
