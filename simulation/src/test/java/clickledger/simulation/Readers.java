@@ -12,12 +12,14 @@ import clickledger.core.ledger.EntryReads.ReadEntries;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.ListPeriods;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Dice;
+import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
@@ -27,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Dashboards and accountants. They check at once that a read never shows less than one that ended before it began, and
@@ -52,6 +56,7 @@ final class Readers {
     private final World world;
     private final Scheduler scheduler;
     private final Dice dice;
+    private final Dice gateways;
     private final Timekeeper time;
     private final Map<ShardId, Long> watermarks = new HashMap<>();
     private final Map<List<Long>, Long> revisions = new HashMap<>();
@@ -61,6 +66,7 @@ final class Readers {
         this.time = time;
         scheduler = world.scheduler();
         dice = scheduler.dice("readers");
+        gateways = scheduler.dice("readers' gateways");
     }
 
     void readSomething() {
@@ -76,26 +82,47 @@ final class Readers {
         }
     }
 
+    /** Once from a replica that believes that it leads, and once as a dashboard does, through any node. */
     void readCounts(long advertiserId, long adId) {
+        ShardId shard = world.spec().initialMap().ledgerShardOf(advertiserId);
+        var _ = readCounts(advertiserId, adId, request -> world.outside().callLeader(shard, request, TIMEOUT_MS));
+        var _ = readCountsThrough(gateways.pick(world.nodes()), advertiserId, adId);
+    }
+
+    CompletableFuture<Counts> readCountsThrough(Node gateway, long advertiserId, long adId) {
+        ShardId shard = world.spec().initialMap().ledgerShardOf(advertiserId);
+        return readCounts(
+                advertiserId,
+                adId,
+                request -> world.callThrough(gateway, shard, new Query<>("dashboard", request), TIMEOUT_MS));
+    }
+
+    private CompletableFuture<Counts> readCounts(
+            long advertiserId, long adId, Function<ReadCounts, CompletableFuture<Counts>> way) {
         ShardId shard = world.spec().initialMap().ledgerShardOf(advertiserId);
         List<Long> ad = List.of(advertiserId, adId);
         long watermarkBefore = watermarks.getOrDefault(shard, Long.MIN_VALUE);
         long revisionsBefore = revisions.getOrDefault(ad, 0L);
-        read(shard, new ReadCounts(advertiserId, adId, TimeRange.ALL, Step.MINUTE, null, EVERYTHING), answer -> {
-            long watermarkMs = answer.watermarkMs();
-            long shown = answer.windows().stream().mapToLong(Window::revision).sum();
-            counts.add(new SeenCounts(advertiserId, adId, answer));
-            watermarks.merge(shard, watermarkMs, Math::max);
-            revisions.merge(ad, shown, Math::max);
-            scheduler.check(
-                    watermarkMs >= watermarkBefore && watermarkMs <= time.latestMs() + TOLERATED_SKEW_MS,
-                    WATERMARK_IS_TRUE,
-                    () -> shard + " shows " + watermarkMs + " after " + watermarkBefore + ", at " + time.nowMs());
-            scheduler.check(
-                    shown >= revisionsBefore,
-                    REVISIONS_ARE_ONLY_APPENDED,
-                    () -> "ad " + ad + " shows " + shown + " revisions after " + revisionsBefore);
-        });
+        return way.apply(new ReadCounts(advertiserId, adId, TimeRange.ALL, Step.MINUTE, null, EVERYTHING))
+                .thenApply(answer -> {
+                    long watermarkMs = answer.watermarkMs();
+                    long shown = answer.windows().stream()
+                            .mapToLong(Window::revision)
+                            .sum();
+                    counts.add(new SeenCounts(advertiserId, adId, answer));
+                    watermarks.merge(shard, watermarkMs, Math::max);
+                    revisions.merge(ad, shown, Math::max);
+                    scheduler.check(
+                            watermarkMs >= watermarkBefore && watermarkMs <= time.latestMs() + TOLERATED_SKEW_MS,
+                            WATERMARK_IS_TRUE,
+                            () -> shard + " shows " + watermarkMs + " after " + watermarkBefore + ", at "
+                                    + time.nowMs());
+                    scheduler.check(
+                            shown >= revisionsBefore,
+                            REVISIONS_ARE_ONLY_APPENDED,
+                            () -> "ad " + ad + " shows " + shown + " revisions after " + revisionsBefore);
+                    return answer;
+                });
     }
 
     void readPeriods() {

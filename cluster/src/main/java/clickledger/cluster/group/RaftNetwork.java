@@ -1,6 +1,7 @@
 package clickledger.cluster.group;
 
 import clickledger.cluster.machine.NodeLoop;
+import clickledger.cluster.net.AskFollowers;
 import clickledger.cluster.net.Transport;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
@@ -58,6 +59,7 @@ public final class RaftNetwork {
             loop.execute(() -> deliver(from, unpacked));
             return CompletableFuture.completedFuture(Done.DONE);
         });
+        transport.serve(AskFollowers.class, (_, ask) -> CompletableFuture.supplyAsync(() -> following(ask), loop));
         loop.execute(this::tick);
     }
 
@@ -113,6 +115,18 @@ public final class RaftNetwork {
             post(route, waiting);
             pending.remove(route);
         }
+    }
+
+    private AskFollowers.Answer following(AskFollowers ask) {
+        List<AskFollowers.Following> following = new ArrayList<>();
+        for (ShardId shard : ask.shards()) {
+            RaftMember member = members.get(shard);
+            if (member != null && member.follows()) {
+                following.add(new AskFollowers.Following(
+                        shard, member.self().incarnation(), member.status().term()));
+            }
+        }
+        return new AskFollowers.Answer(following);
     }
 
     private void flush() {

@@ -8,12 +8,14 @@ import clickledger.cluster.files.FileUpkeep;
 import clickledger.cluster.files.HeldFiles;
 import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.files.StoredCheckpoint;
+import clickledger.cluster.group.Leadership;
 import clickledger.cluster.group.RaftMember;
 import clickledger.cluster.group.StateMachine;
 import clickledger.cluster.life.Ending;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Pacer;
 import clickledger.cluster.machine.ReplicaLoop;
+import clickledger.cluster.net.ClaimedRead;
 import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileStore;
@@ -28,6 +30,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
+import clickledger.core.replica.Unconfirmed;
 import clickledger.raft.Entry;
 import java.util.List;
 import java.util.Map;
@@ -295,10 +298,21 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
 
     private CompletableFuture<?> dispatch(Request<?> request) {
         try {
-            return Objects.requireNonNull(replica).handle(request);
+            return request instanceof ClaimedRead read
+                    ? claim(read)
+                    : Objects.requireNonNull(replica).handle(request);
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    private CompletableFuture<?> claim(ClaimedRead read) {
+        RaftMember.Status status = member.status();
+        if (!status.leadsIn(applier.leadingTerm())) {
+            throw Leadership.notLeader();
+        }
+        return dispatch(new Unconfirmed<>(read.caller(), read.request()))
+                .thenApply(value -> new ClaimedRead.Answer(member.self(), status.term(), status.voters(), value));
     }
 
     private void settle(

@@ -7,6 +7,7 @@ import clickledger.core.io.Packed;
 import clickledger.core.io.Tagged;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -32,6 +33,7 @@ public final class Router implements Shards {
     private final NodeLoop loop;
     private final Deadlines deadlines;
     private final Peers peers;
+    private final WitnessedReads witnessed;
     private final Map<Long, LeaderCall<?>> unanswered = new ConcurrentHashMap<>();
     private final AtomicLong callIds = new AtomicLong();
     private volatile @Nullable ReplicaHost host;
@@ -75,6 +77,7 @@ public final class Router implements Shards {
         deadlines = new Deadlines(loop);
         this.transport = transport;
         this.peers = peers;
+        witnessed = new WitnessedReads(transport, peers, loop);
         transport.serve(
                 ToReplica.class,
                 (_, message) -> handleHere(message.shard(), message.request()).thenApply(answer -> answer));
@@ -98,10 +101,23 @@ public final class Router implements Shards {
 
     @Override
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs, long patienceMs) {
-        long nowMs = loop.elapsedMs();
+        long deadlineMs = loop.elapsedMs() + timeoutMs;
+        long answerDeadlineMs = deadlineMs + Math.max(0, patienceMs - timeoutMs);
+        if (request instanceof Query<R> query
+                && query.request().mayBeWitnessed()
+                && peers.directory().allows(FormatGate.WITNESSED_READS)) {
+            return witnessed.read(
+                    shard,
+                    query,
+                    claimed -> call(shard, claimed, deadlineMs, answerDeadlineMs),
+                    () -> call(shard, request, deadlineMs, answerDeadlineMs));
+        }
+        return call(shard, request, deadlineMs, answerDeadlineMs);
+    }
+
+    private <R> CompletableFuture<R> call(ShardId shard, Request<R> request, long deadlineMs, long answerDeadlineMs) {
         long id = callIds.incrementAndGet();
-        LeaderCall<R> call = new LeaderCall<>(
-                shard, ticketed(request, id), nowMs + timeoutMs, nowMs + Math.max(timeoutMs, patienceMs));
+        LeaderCall<R> call = new LeaderCall<>(shard, ticketed(request, id), deadlineMs, answerDeadlineMs);
         unanswered.put(id, call);
         call.attempt(0);
         return call.answer.whenComplete((_, _) -> unanswered.remove(id));

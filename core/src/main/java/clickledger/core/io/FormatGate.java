@@ -15,6 +15,8 @@ public enum FormatGate {
     ROUND_TRIPS(5),
     /** A click shard's entry may follow others that are in flight, and says how many. Until then it waits for them. */
     ENTRIES_IN_FLIGHT(5),
+    /** The reader's own node has a dashboard's read confirmed. Until then the leader does, after the read has reached it. */
+    WITNESSED_READS(5),
 
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
     TICKETS(5),

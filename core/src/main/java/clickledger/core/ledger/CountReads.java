@@ -43,6 +43,11 @@ public final class CountReads {
                 long advertiserId, @Nullable Long adId, TimeRange range, Step step, @Nullable Long asOfMs, Page page) {
             this(advertiserId, adId, range, step, asOfMs, page, null);
         }
+
+        @Override
+        public boolean mayBeWitnessed() {
+            return true;
+        }
     }
 
     @Format("ledger.counts")
@@ -91,7 +96,12 @@ public final class CountReads {
     /** The advertiser's ads, highest cost first. All pages show the same watermark. */
     @Format("ledger.read-top-ads")
     public record ReadTopAds(
-            long advertiserId, TimeRange range, @Nullable Long asOfMs, Page page) implements Request<TopAds> {}
+            long advertiserId, TimeRange range, @Nullable Long asOfMs, Page page) implements Request<TopAds> {
+        @Override
+        public boolean mayBeWitnessed() {
+            return true;
+        }
+    }
 
     @Format("ledger.top-ads")
     public record TopAds(
@@ -132,7 +142,12 @@ public final class CountReads {
             @Nullable Long asOfMs,
             Page page,
             @Nullable BillingCalendar zone)
-            implements Request<AdSteps> {}
+            implements Request<AdSteps> {
+        @Override
+        public boolean mayBeWitnessed() {
+            return true;
+        }
+    }
 
     @Format(value = "ledger.ad-steps", since = 3)
     public record AdSteps(

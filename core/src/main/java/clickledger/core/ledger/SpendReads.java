@@ -69,6 +69,11 @@ public final class SpendReads {
         public ReadSpend(int day, Place after, int limit) {
             this(day, after, limit, null);
         }
+
+        @Override
+        public boolean mayBeWitnessed() {
+            return true;
+        }
     }
 
     /**

@@ -20,6 +20,11 @@ public interface Request<R> {
         return Lane.DATA;
     }
 
+    /** Whether it only needs the newest that any leader has shown, so that its replica takes it as {@link Unconfirmed} too. */
+    default boolean mayBeWitnessed() {
+        return false;
+    }
+
     /** What still holds of an answer if another try of this request may have been stored, or may yet be. */
     default R despiteAnotherTry(R answer) {
         return answer;

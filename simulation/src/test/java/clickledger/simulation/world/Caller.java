@@ -54,6 +54,11 @@ final class Caller implements Shards {
                 node, request, timeoutMs, (program, sent) -> program.transport().dispatch(node, sent));
     }
 
+    <R> CompletableFuture<R> callThrough(int gateway, ShardId shard, Request<R> request, long timeoutMs) {
+        return call(
+                gateway, request, timeoutMs, (program, sent) -> program.router().callLeader(shard, sent, timeoutMs));
+    }
+
     @Override
     public List<Integer> servingNodes(ShardId shard) {
         return world.group(shard).members().stream()

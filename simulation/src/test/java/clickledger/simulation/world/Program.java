@@ -228,6 +228,10 @@ final class Program implements Machine {
         return roster;
     }
 
+    Shards router() {
+        return replication.router();
+    }
+
     RaftHost host() {
         return replication.host();
     }

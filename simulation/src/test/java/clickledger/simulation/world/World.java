@@ -287,6 +287,11 @@ public final class World {
         return new Caller(this);
     }
 
+    /** As a client's call goes: to one node, whose router finds the leader. */
+    public <R> CompletableFuture<R> callThrough(Node gateway, ShardId shard, Request<R> request, long timeoutMs) {
+        return new Caller(this).callThrough(gateway.id(), shard, request, timeoutMs);
+    }
+
     long nextCall() {
         return ++outsideCalls;
     }

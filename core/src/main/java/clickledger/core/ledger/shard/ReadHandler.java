@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers users' reads: after a read barrier, from an immutable view, off the loop and in their caller's turn. */
+/** Answers users' reads: as a confirmed leader, from an immutable view, off the loop and in their caller's turn. */
 final class ReadHandler {
     /** A read that has waited this long would reach its gateway too late. */
     private static final FairQueue.Limits TURNS = new FairQueue.Limits(12, 4, 1024, 3500);
@@ -71,17 +71,14 @@ final class ReadHandler {
 
     CompletableFuture<?> handle(String caller, Request<?> request) {
         return switch (request) {
-            case CountReads.ReadCounts read -> current().thenCompose(lease -> counts(caller, lease, read));
-            case CountReads.ReadTopAds read -> current().thenCompose(lease -> topAds(caller, lease, read));
-            case CountReads.ReadAdSteps read ->
-                query(caller, view -> AdStepsQuery.read(view, context.spec().calendar(), read));
+            case Request<?> read
+            when read.mayBeWitnessed() -> current().thenCompose(lease -> dashboard(caller, lease, read));
             case PeriodReads.TallyPeriod read -> tally(caller, read);
             case PeriodReads.ReadLaterChanges read -> current().thenCompose(lease -> laterChanges(caller, lease, read));
             case CountReads.ReadStatus _ -> current().thenApply(lease -> status(lease.view()));
             case EntryReads.ReadEntries read -> query(caller, view -> EntryQueries.entries(view, read));
             case EntryReads.ReadFeed read -> query(caller, view -> EntryQueries.feed(view, read.page()));
             case EntryReads.FindFeedStart find -> query(caller, view -> EntryQueries.feedStart(view, find.sinceMs()));
-            case SpendReads.ReadSpend read -> spend(caller, read);
             case EntryReads.ReadPublish read -> query(caller, view -> EntryQueries.publish(view, read.number()));
             case EntryReads.ReadEntry read -> query(caller, view -> EntryQueries.entry(view, read));
             case EntryReads.ReadEntriesAt read -> query(caller, view -> EntryQueries.entriesAt(view, read));
@@ -104,11 +101,12 @@ final class ReadHandler {
                 export(caller, read.period(), view -> PeriodExport.entries(view, read.period(), read.page()));
             case Sealing.ExportChain read ->
                 export(caller, read.period(), view -> PeriodExport.chain(view, read.period(), read.page()));
-            default ->
-                throw new Refusal(
-                        Refusal.Code.INVALID,
-                        "a ledger shard does not answer " + request.getClass().getSimpleName());
+            default -> throw unknown(request);
         };
+    }
+
+    CompletableFuture<?> unconfirmed(String caller, Request<?> request) {
+        return believed().thenCompose(lease -> dashboard(caller, lease, request));
     }
 
     /** Called when this replica begins to lead. An earlier leader may have shown all that it has applied. */
@@ -135,15 +133,40 @@ final class ReadHandler {
 
     /** Gives a view that is at least as new as any that was ever shown, for use at once. */
     private CompletableFuture<RunSet.Lease> current() {
-        return context.readBarrier().thenCompose(_ -> {
-            ShownView view = shown;
-            if (view == null) {
-                throw new Refusal(
-                        Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
-            }
-            CompletableFuture<Done> caughtUp = view.caughtUp();
-            return caughtUp.isDone() ? caughtUp.thenApply(_ -> view.lease()) : caughtUp.thenCompose(_ -> current());
-        });
+        return context.readBarrier().thenCompose(_ -> shown(this::current));
+    }
+
+    /** The same, if no other replica has led since this one began to. */
+    private CompletableFuture<RunSet.Lease> believed() {
+        return shown(this::believed);
+    }
+
+    private CompletableFuture<RunSet.Lease> shown(Supplier<CompletableFuture<RunSet.Lease>> again) {
+        ShownView view = shown;
+        if (view == null) {
+            throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
+        }
+        CompletableFuture<Done> caughtUp = view.caughtUp();
+        return caughtUp.isDone() ? caughtUp.thenApply(_ -> view.lease()) : caughtUp.thenCompose(_ -> again.get());
+    }
+
+    private CompletableFuture<?> dashboard(String caller, RunSet.Lease lease, Request<?> request) {
+        return switch (request) {
+            case CountReads.ReadCounts read -> counts(caller, lease, read);
+            case CountReads.ReadTopAds read -> topAds(caller, lease, read);
+            case CountReads.ReadAdSteps read ->
+                lease.read(
+                        work -> queries.query(caller, work),
+                        view -> AdStepsQuery.read(view, context.spec().calendar(), read));
+            case SpendReads.ReadSpend read -> spend(caller, lease, read);
+            default -> throw unknown(request);
+        };
+    }
+
+    private static Refusal unknown(Request<?> request) {
+        return new Refusal(
+                Refusal.Code.INVALID,
+                "a ledger shard does not answer " + request.getClass().getSimpleName());
     }
 
     private CompletableFuture<CountReads.Counts> counts(String caller, RunSet.Lease lease, CountReads.ReadCounts read) {
@@ -177,9 +200,9 @@ final class ReadHandler {
                 top -> top.isUnfinished() ? Integer.MAX_VALUE : top.ads().size());
     }
 
-    private CompletableFuture<SpendReads.Spend> spend(String caller, SpendReads.ReadSpend read) {
+    private CompletableFuture<SpendReads.Spend> spend(String caller, RunSet.Lease lease, SpendReads.ReadSpend read) {
         long nowMs = context.loop().elapsedMs();
-        return query(caller, view -> spend.read(view, read, nowMs));
+        return lease.read(work -> queries.query(caller, work), view -> spend.read(view, read, nowMs));
     }
 
     private CompletableFuture<PeriodReads.LaterChanges> laterChanges(

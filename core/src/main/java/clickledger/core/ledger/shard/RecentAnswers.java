@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest dashboard answers from the present view. The ads that most people watch are also the dearest to sum, and
- * their figures stand still between two publishes. Used on the loop, after the read barrier.
+ * their figures stand still between two publishes. Used on the loop.
  */
 final class RecentAnswers {
     private static final int MAX_ANSWERS = 128;
