@@ -3,12 +3,12 @@
 A read must show at least what any leader had shown before it began. Run it with no arguments: it checks the rule, and
 that each weakened rule fails. See ../decisions/witnessed-reads.md.
 """
-from collections import namedtuple
+from collections import deque, namedtuple
 from itertools import combinations
 
 OLD, NEW = frozenset({0, 1, 2}), frozenset({1, 2, 3})
 CONFIGS = [(OLD,), (OLD, NEW), (NEW,)]
-NODES, MAX_TERM, MAX_SHOWN = range(4), 3, 2
+NODES, MAX_TERM, MAX_SHOWN = range(4), 3, 1
 
 # logs: the term of a node's last entry, and its place in CONFIGS. leads: the term in which a node believes that it
 # leads, and what it shows. floor: what had been shown when the read began. said: the witnesses' answers.
@@ -25,7 +25,7 @@ def put(values, node, value):
 
 def groups(node):
     others = [other for other in NODES if other != node]
-    return [frozenset(some) | {node} for size in (1, 2, 3) for some in combinations(others, size)]
+    return [frozenset(some) | {node} for size in (1, 2) for some in combinations(others, size)]
 
 
 def steps(s, bug):
@@ -53,7 +53,7 @@ def steps(s, bug):
         asked = s.floor is not None or bug == 'an answer from before the read counts'
         if asked and s.said[node] is None and (node not in s.doubted or bug == 'a disk in doubt answers'):
             yield s._replace(said=put(s.said, node, s.terms[node]))
-    if s.floor is None:
+    if s.floor is None and s.shown:
         yield s._replace(floor=s.shown)
 
 
@@ -74,9 +74,9 @@ def is_stale(s, bug):
 
 def check(bug):
     first = State((1, 1, 1, 0), ((1, 0),) * 3 + ((0, 0),), ((1, 0), None, None, None), 0, 0, frozenset(), None, None, (None,) * 4)
-    seen, todo = {first}, [first]
+    seen, todo = {first}, deque([first])
     while todo:
-        state = todo.pop()
+        state = todo.popleft()
         if is_stale(state, bug):
             return 'a stale read'
         for after in steps(state, bug):

@@ -130,6 +130,10 @@ final class NodeEndpoint {
         advised = toUse;
     }
 
+    long distanceNs() {
+        return lateness.distanceNs();
+    }
+
     boolean wasLate() {
         return lateness.isSuspect();
     }

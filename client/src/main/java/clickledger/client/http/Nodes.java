@@ -136,7 +136,7 @@ public final class Nodes implements AutoCloseable {
         }
         Race race = new Race();
         begin(read, way, patience, race.first);
-        NodeEndpoint node = steering.choose(way);
+        NodeEndpoint node = steering.chooseForDashboard(way);
         hedges.watch(read, node, race);
         carry(read, node, race.first);
         return race.answer();

@@ -20,6 +20,9 @@ final class Steering {
     /** Each gateway sends a leader a message on every beat. From all nodes, those would cost it more than the requests that it is spared. */
     private static final int MOST_DETOURS = 6;
 
+    /** Nodes whose distances differ by no more are in one place. */
+    private static final long SAME_PLACE_NS = 5_000_000;
+
     private final List<NodeEndpoint> given;
     private final Function<BaseUrl, Optional<NodeEndpoint>> learn;
     private final AtomicInteger turns =
@@ -118,6 +121,23 @@ final class Steering {
         NodeEndpoint node = wayTo(leader);
         NodeEndpoint free = node.hasQueue() ? nextThat(view.all, NodeEndpoint::isFree) : null;
         return free != null ? free : node;
+    }
+
+    /** A node asks the leader and its followers at once. A far leader would ask them only after the read had come all that way. */
+    NodeEndpoint chooseForDashboard(Way way) {
+        NodeEndpoint usual = choose(way);
+        long nearNs = SAME_PLACE_NS
+                + view.all.stream()
+                        .filter(NodeEndpoint::healthy)
+                        .mapToLong(NodeEndpoint::distanceNs)
+                        .min()
+                        .orElse(0);
+        NodeEndpoint near = way.kind() == Way.Kind.LEADER
+                        && usual.distanceNs() > nearNs
+                        && usual.distanceNs() != Lateness.UNKNOWN_NS
+                ? nextThat(view.all, node -> node.distanceNs() <= nearNs && node.isFree())
+                : null;
+        return near != null ? near : usual;
     }
 
     @Nullable

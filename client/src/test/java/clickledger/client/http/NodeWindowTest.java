@@ -6,13 +6,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An endless backlog before a node that stores one request a millisecond, in simulated time. */
 class NodeWindowTest {
     private final Map<Long, List<Runnable>> events = new HashMap<>();
-    private final NodeWindow window = new NodeWindow(Response::isOverloaded, this::schedule);
+    private final NodeWindow window = new NodeWindow(Response::isOverloaded, this::schedule, this::nowNs);
+    private final Random random = new Random(1);
+    private int roundTripMs;
+    private double strayRefusals;
     private long nowMs;
     private int room = 80;
     private int queued;
@@ -47,6 +53,70 @@ class NodeWindowTest {
         assertThat(taken).isGreaterThan(990);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 70, 150})
+    void overADistanceItKeepsTheNodeBusyToo(int ms) {
+        roundTripMs = ms;
+        backlog(5_000);
+        run(3_000);
+
+        run(10_000);
+
+        assertThat(taken).isGreaterThan(9_500);
+        assertThat(refused).isLessThan(700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 150})
+    void aFarNodeThatRefusesAllForAMomentEachSecondIsUsedForTheRest(int ms) {
+        roundTripMs = ms;
+        backlog(5_000);
+        run(3_000);
+        int takenInAll = 0;
+        for (int second = 0; second < 20; second++) {
+            room = 0;
+            run(200);
+            takenInAll += taken;
+            room = 80;
+            run(800);
+            takenInAll += taken;
+        }
+
+        assertThat(takenInAll).isGreaterThan(15_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 150})
+    void norDoTheRefusalsThatOtherSendersCauseStopIt(int ms) {
+        roundTripMs = ms;
+        backlog(5_000);
+        run(3_000);
+        strayRefusals = 0.03;
+        run(10_000);
+
+        run(10_000);
+
+        assertThat(taken).isGreaterThan(2_500);
+    }
+
+    @Test
+    void aFarNodeIsSoonUsedFullyAfterALongRefusal() {
+        roundTripMs = 150;
+        room = 0;
+        backlog(5_000);
+        run(10_000);
+
+        room = 80;
+        run(4_000);
+        run(1_000);
+
+        assertThat(taken).isGreaterThan(900);
+    }
+
+    private long nowNs() {
+        return nowMs * 1_000_000;
+    }
+
     private void backlog(int requests) {
         for (int i = 0; i < requests; i++) {
             CompletableFuture<Response> answer = new CompletableFuture<>();
@@ -55,20 +125,21 @@ class NodeWindowTest {
     }
 
     private void arrive(CompletableFuture<Response> answer) {
-        boolean fits = queued < room;
+        boolean fits = queued < room && random.nextDouble() >= strayRefusals;
         if (fits) {
             queued++;
             busyUntilMs = Math.max(busyUntilMs + 1, nowMs + 15);
         }
+        long heldMs = fits ? busyUntilMs - nowMs : 1;
+        schedule(() -> queued -= fits ? 1 : 0, heldMs);
         schedule(
                 () -> {
-                    queued -= fits ? 1 : 0;
                     taken += fits ? 1 : 0;
                     refused += fits ? 0 : 1;
                     answer.complete(new Response(fits ? 200 : 429, "", 0, new byte[0]));
                     backlog(1);
                 },
-                fits ? busyUntilMs - nowMs : 1);
+                heldMs + roundTripMs);
     }
 
     private void schedule(Runnable task, long delayMs) {
