@@ -44,3 +44,22 @@ Against the stubs in [`experiments/client-rate`](../experiments/client-rate), on
 - What is left is a future, a map entry and two locks for each item, and the cache misses of settling them on another thread. `openBatches` has none of those, and the generator uses it.
 - For the plain generator I removed a timer for each request, checked lines in place, and wrote four digits at a time. Its profile promised about 120 ns. **None showed**, perhaps because routing's further futures cost as much.
 - Before those three changes, the generator on four cores kept 4 million/s routed with a p99 of 11 ms, and fell behind at 3.8 million/s plain. So give plain HTTP six cores for that rate.
+
+## The window over a distance
+
+Across a continent, senders fell from 900,000 to 8,000 attempts a second after refusals. A burst of them cut the window to nothing, and it regained a twelfth in a round trip.
+It now keeps the recent rate times the quickest round trip, and grows faster with the time since the last refusal.
+
+These are requests taken a second, in `NodeWindowTest`'s simulated node, which can take 1,000. Each cell has before and after.
+
+| round trip, ms | refusals at its capacity, a second | it refuses all for 200 ms in each second | it refuses 3% | 10% | s until full use after a long refusal |
+|---|---|---|---|---|---|
+| 0 | 5, 6 | 341, 549 | 645, 759 | 130, 141 | 1.5, 0.9 |
+| 10 | 4, 12 | 79, 668 | 456, 572 | 108, 109 | 1.5, 1.2 |
+| 70 | 15, 39 | 750, 848 | 165, 383 | 25, 80 | 5.4, 1.8 |
+| 150 | 22, 59 | 690, 831 | 86, 394 | 17, 67 | 12.3, 2.7 |
+
+Refusals that come whatever this sender does still slow it greatly, near or far. That is what lets an overloaded node recover.
+
+**Not built: a share of the buffer for each node.** Ids are hashed, so every writer meets the full node within a few clicks, and would block there all the same. The only ways on are
+more memory, or handing those clicks back unsent, which turns back pressure into loss for a program that doesn't expect it. So a node that stays too slow still paces its sender.

@@ -259,6 +259,25 @@ class RoutingTest {
         }
     }
 
+    @Test
+    void aDashboardIsReadThroughTheNearestNodeIfItsLeaderIsFar() {
+        int near = known().leaderOfAdvertiser(1) % 3 + 1;
+        nodes.stream()
+                .filter(node -> !node.equals(node(near)))
+                .forEach(far -> far.health = () -> {
+                    LockSupport.parkNanos(Duration.ofMillis(60).toNanos());
+                    return new Answer(200, "{}");
+                });
+        try (ClickLedgerClient client = options().open()) {
+            sendUntil(client, () -> {
+                forget();
+                IntStream.range(0, 6).forEach(_ -> client.get("/v1/advertisers/1/counts?step=day"));
+                return node(near).received.size() == 6;
+            });
+            sendUntil(client, this::allWentToTheirLeaders);
+        }
+    }
+
     /** The first try is answered only after the second has come. */
     private Outcome hedged(Supplier<Answer> first, Answer second) {
         AtomicInteger tries = new AtomicInteger();

@@ -52,6 +52,7 @@ final class NodeWindow extends Window {
 
     NodeWindow(Predicate<Response> isRefusal, ObjLongConsumer<Runnable> scheduleInMs, LongSupplier clockNs) {
         this.clockNs = clockNs;
+        refusedAtNs = clockNs.getAsLong();
         this.isRefusal = isRefusal;
         this.scheduleInMs = scheduleInMs;
     }
@@ -88,7 +89,7 @@ final class NodeWindow extends Window {
     private void taken(int bytes, double bytesPerNs, long nowNs) {
         bestBytesPerNs = Math.max(bytesPerNs, recentBytesPerNs(nowNs));
         bestAtNs = nowNs;
-        limitBytes += (long) (bytes * Math.clamp(FIRST_GROWTH + GROWTH_PER_NS * (nowNs - refusedAtNs), 0, 1)) + 1;
+        limitBytes += (long) (bytes * Math.min(1, FIRST_GROWTH + GROWTH_PER_NS * (nowNs - refusedAtNs))) + 1;
         pauseMs = FIRST_PAUSE_MS;
     }
 

@@ -23,6 +23,7 @@ import clickledger.core.io.FormatException;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
@@ -30,7 +31,6 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
-import clickledger.core.replica.Unconfirmed;
 import clickledger.raft.Entry;
 import java.util.List;
 import java.util.Map;
@@ -311,7 +311,8 @@ final class ReplicaInstance implements StateMachine, FileUpkeep.Owner {
         if (!status.leadsIn(applier.leadingTerm())) {
             throw Leadership.notLeader();
         }
-        return dispatch(new Unconfirmed<>(read.caller(), read.request()))
+        return Objects.requireNonNull(replica)
+                .handleUnconfirmed(new Query<>(read.caller(), read.request()))
                 .thenApply(value -> new ClaimedRead.Answer(member.self(), status.term(), status.voters(), value));
     }
 

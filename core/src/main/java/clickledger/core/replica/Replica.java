@@ -94,6 +94,11 @@ public interface Replica {
     /** Answers a request. One that needs the leader fails with {@link Refusal.Code#NOT_LEADER} elsewhere. */
     CompletableFuture<?> handle(Request<?> request);
 
+    /** The same for a read that {@linkplain Request#mayBeWitnessed may be witnessed}, but it needs no read barrier: the answer is only a claim. */
+    default CompletableFuture<?> handleUnconfirmed(Query<?> query) {
+        return handle(query);
+    }
+
     /** Frees memory. It saves nothing: stopping is the same as crashing. */
     void close();
 }

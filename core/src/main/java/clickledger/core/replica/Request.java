@@ -20,7 +20,7 @@ public interface Request<R> {
         return Lane.DATA;
     }
 
-    /** Whether it only needs the newest that any leader has shown, so that its replica takes it as {@link Unconfirmed} too. */
+    /** Whether it only needs the newest that any leader has shown, so that {@link Replica#handleUnconfirmed} takes it too. */
     default boolean mayBeWitnessed() {
         return false;
     }

@@ -8,6 +8,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.OrphanScanner;
+import clickledger.core.replica.Query;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -173,7 +174,16 @@ class Observer implements Replica {
 
     @Override
     public CompletableFuture<?> handle(Request<?> request) {
-        return replica.handle(request).whenComplete((_, failure) -> {
+        return watched(request, replica.handle(request));
+    }
+
+    @Override
+    public CompletableFuture<?> handleUnconfirmed(Query<?> query) {
+        return watched(query, replica.handleUnconfirmed(query));
+    }
+
+    private CompletableFuture<?> watched(Request<?> request, CompletableFuture<?> answer) {
+        return answer.whenComplete((_, failure) -> {
             if (failure != null) {
                 program.expect(failure);
             }

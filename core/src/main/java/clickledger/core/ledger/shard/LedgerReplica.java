@@ -26,7 +26,6 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
-import clickledger.core.replica.Unconfirmed;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -219,12 +218,16 @@ public final class LedgerReplica implements Replica {
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));
                 case Query<?> query -> reads.handle(query.caller(), query.request());
-                case Unconfirmed<?> read -> reads.unconfirmed(read.caller(), read.request());
                 default -> reads.handle(Query.CLUSTER, request);
             };
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    @Override
+    public CompletableFuture<?> handleUnconfirmed(Query<?> query) {
+        return reads.unconfirmed(query.caller(), query.request());
     }
 
     private BatchIntake leadersIntake() {

@@ -144,7 +144,8 @@ final class ReadHandler {
     private CompletableFuture<RunSet.Lease> shown(Supplier<CompletableFuture<RunSet.Lease>> again) {
         ShownView view = shown;
         if (view == null) {
-            throw new Refusal(Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard());
+            return CompletableFuture.failedFuture(new Refusal(
+                    Refusal.Code.NOT_LEADER, "node " + context.node() + " does not lead " + context.shard()));
         }
         CompletableFuture<Done> caughtUp = view.caughtUp();
         return caughtUp.isDone() ? caughtUp.thenApply(_ -> view.lease()) : caughtUp.thenCompose(_ -> again.get());
