@@ -94,7 +94,7 @@ final class NodeWindow extends Window {
     }
 
     private double recentBytesPerNs(long nowNs) {
-        return bestBytesPerNs * Math.pow(0.5, Math.max(0.0, nowNs - bestAtNs) / roundTripNs / RATE_HALF_LIFE);
+        return bestBytesPerNs * Math.pow(0.5, (double) Math.max(0, nowNs - bestAtNs) / roundTripNs / RATE_HALF_LIFE);
     }
 
     private void refused(long cutsBefore, long nowNs) {

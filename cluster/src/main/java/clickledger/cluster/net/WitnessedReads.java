@@ -38,7 +38,8 @@ final class WitnessedReads {
     }
 
     /** {@code afterBarrier} reads again, in the way that needs no witnesses. */
-    @SuppressWarnings("unchecked") // A replica answers each request with its answer type.
+    // A replica answers each request with its answer type, and the last stage unwraps the nested future.
+    @SuppressWarnings({"unchecked", "FutureReturnValueIgnored"})
     <R> CompletableFuture<R> read(
             ShardId shard, Query<R> query, Leader leader, Supplier<CompletableFuture<R>> afterBarrier) {
         Map<Integer, CompletableFuture<AskFollowers.Answer>> witnesses = new LinkedHashMap<>();

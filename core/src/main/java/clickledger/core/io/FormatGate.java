@@ -15,6 +15,7 @@ public enum FormatGate {
     ROUND_TRIPS(5),
     /** A click shard's entry may follow others that are in flight, and says how many. Until then it waits for them. */
     ENTRIES_IN_FLIGHT(5),
+
     /** The reader's own node has a dashboard's read confirmed. Until then the leader does, after the read has reached it. */
     WITNESSED_READS(5),
 

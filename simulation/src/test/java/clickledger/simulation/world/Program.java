@@ -228,10 +228,6 @@ final class Program implements Machine {
         return roster;
     }
 
-    Shards router() {
-        return replication.router();
-    }
-
     RaftHost host() {
         return replication.host();
     }

@@ -330,19 +330,12 @@ class LedgerReplicaTest {
     }
 
     @Test
-    void theIntervalGrowsWithTheRateAndMostInARevisionStorm() {
+    void theIntervalGrowsWithTheRateWhetherTheClicksAreLateOrNot() {
         assertThat(longestIntervalMs(5, DeltaRows.ON_TIME)).isBetween(1000L, 2000L);
         assertThat(longestIntervalMs(18_000, DeltaRows.ON_TIME)).isBetween(1000L, 2500L);
         assertThat(longestIntervalMs(70_000, DeltaRows.ON_TIME)).isBetween(4000L, 10_000L);
-        assertThat(longestIntervalMs(18_000, DeltaRows.LATE)).isBetween(20_000L, 60_000L);
-    }
-
-    @Test
-    void theFirstOrdinaryRoundEndsAStorm() {
-        shard = shard(1, false, LedgerLimits.DEFAULT);
-        assertThat(longestIntervalMs(1, 40, 15_000, DeltaRows.LATE)).isGreaterThan(15_000);
-        longestIntervalMs(41, 60, 15_000, DeltaRows.ON_TIME);
-        assertThat(longestIntervalMs(61, 100, 15_000, DeltaRows.ON_TIME)).isLessThan(10_000);
+        assertThat(longestIntervalMs(18_000, DeltaRows.LATE)).isBetween(1000L, 2500L);
+        assertThat(longestIntervalMs(70_000, DeltaRows.LATE)).isBetween(4000L, 10_000L);
     }
 
     @Test
@@ -573,12 +566,8 @@ class LedgerReplicaTest {
     private long longestIntervalMs(int rowsPerTick, int kind) {
         shard = shard(1, false, LedgerLimits.DEFAULT);
         batches = 0;
-        return longestIntervalMs(1, 130, rowsPerTick, kind);
-    }
-
-    private long longestIntervalMs(int firstTick, int lastTick, int rowsPerTick, int kind) {
         long longestMs = 0;
-        for (int tick = firstTick; tick <= lastTick; tick++) {
+        for (int tick = 1; tick <= 130; tick++) {
             int firstAd = tick * rowsPerTick;
             long nowMs = NOON_MS + tick * 500L;
             send(

@@ -28,8 +28,6 @@ public final class PendingSums {
 
     private int size;
     private long bytes;
-    private long deltas;
-    private long revisions;
     private int cutOff;
     private final long[] block = new long[BLOCK_ROWS * SUM_LONGS];
     private final long[] hashes = new long[BLOCK_ROWS];
@@ -38,13 +36,9 @@ public final class PendingSums {
     @SuppressWarnings("unused")
     private long fetched;
 
-    /**
-     * What has been added since the last publish.
-     *
-     * @param revisions the deltas of another kind than on time
-     */
-    public record Load(int sums, long bytes, long deltas, long revisions) {
-        public static final Load NONE = new Load(0, 0, 0, 0);
+    /** What has been added since the last publish. */
+    public record Load(int sums, long bytes) {
+        public static final Load NONE = new Load(0, 0);
     }
 
     public void add(byte[] packed) {
@@ -63,7 +57,7 @@ public final class PendingSums {
     }
 
     public Load load() {
-        return new Load(size, bytes, deltas, revisions);
+        return new Load(size, bytes);
     }
 
     /** Gives how many sums and cut-off rows are left out. Nothing may be added until the next {@link #clear}. */
@@ -95,8 +89,6 @@ public final class PendingSums {
         boolean oversized = slots.length > MIN_SLOTS && size < slots.length / 16;
         size = 0;
         bytes = 0;
-        deltas = 0;
-        revisions = 0;
         cutOff = 0;
         if (oversized) {
             resize(slots.length / 2);
@@ -115,9 +107,7 @@ public final class PendingSums {
             block[at + COUNT] = rows.count();
             block[at + COST] = rows.costMicros();
             hashes[count] = hash(block, at);
-            revisions += rows.kind() == DeltaRows.ON_TIME ? 0 : 1;
         }
-        deltas += count;
         return count;
     }
 

@@ -18,16 +18,11 @@ final class PublishPace {
     private static final long QUIET_MS = 1500;
     private static final long PEAK_MS = 9000;
 
-    /** Rounds go on during a storm, so that its end is noticed and batches don't pile up at the sources. */
-    private static final long STORM_MS = 40_000;
-
     /** About 200,000 deltas a second. */
     private static final long PEAK_BYTES_PER_MS = 3000;
 
     /** Up to about 40,000 deltas a second, fresh figures are worth more than the entries that waiting would save. */
     private static final long QUIET_BYTES_PER_MS = 600;
-
-    private static final long STORM_REVISIONS_PER_MS = 11;
 
     /** Sources tick twice a second, so one that is this far behind another has missed a round. */
     private static final long STRAGGLER_MS = 1200;
@@ -42,8 +37,6 @@ final class PublishPace {
     private final LedgerLimits limits;
     private long lastPublishMs;
     private long roundMs;
-    private long lastRoundMs;
-    private Load atLastRound = Load.NONE;
 
     /** The watermark that the last publish would have reached if no source had missed it, while one has. */
     private long missedMs = Long.MAX_VALUE;
@@ -72,7 +65,6 @@ final class PublishPace {
         this.spec = spec;
         this.limits = limits;
         lastPublishMs = nowMs;
-        lastRoundMs = nowMs;
         roundMs = nowMs + QUIET_MS;
     }
 
@@ -85,35 +77,18 @@ final class PublishPace {
     boolean decide(long nowMs, long watermarkMs, Prospect prospect) {
         long waitedMs = Math.max(QUIET_MS, nowMs - lastPublishMs);
         long intervalMs = intervalMs(prospect.pendingBytes() / waitedMs);
-        boolean round = nowMs >= roundMs;
-        boolean stormWaits = isStorm(prospect.summed(), nowMs) && waitedMs < STORM_MS;
-        if ((round && !stormWaits) || isUrgent(watermarkMs, prospect)) {
+        if (nowMs >= roundMs || isUrgent(watermarkMs, prospect)) {
             lastPublishMs = nowMs;
-            lastRoundMs = nowMs;
             roundMs = Math.floorDiv(nowMs + intervalMs + GRID_MS / 2, GRID_MS) * GRID_MS;
-            atLastRound = Load.NONE;
             missedMs = prospect.watermarkMs() < prospect.expectedMs() ? prospect.expectedMs() : Long.MAX_VALUE;
             return true;
-        }
-        if (round) {
-            lastRoundMs = nowMs;
-            roundMs = nowMs + PEAK_MS;
-            atLastRound = prospect.summed();
         }
         // A source that came late doesn't wait a whole interval. The others' next round stays as they were told.
         if (prospect.watermarkMs() >= missedMs) {
             missedMs = Long.MAX_VALUE;
-            atLastRound = Load.NONE;
             return true;
         }
         return prospect.pendingBytes() == 0;
-    }
-
-    /** Whether many deltas have come since the last round, and mostly revisions. */
-    private boolean isStorm(Load summed, long nowMs) {
-        long revisions = summed.revisions() - atLastRound.revisions();
-        return revisions >= STORM_REVISIONS_PER_MS * Math.clamp(nowMs - lastRoundMs, QUIET_MS, PEAK_MS)
-                && revisions > (summed.deltas() - atLastRound.deltas()) * 3 / 4;
     }
 
     private boolean isUrgent(long watermarkMs, Prospect prospect) {
