@@ -49,7 +49,7 @@ class ClientBesideOlderNodesTest {
 
         try (ClickLedgerClient newer = clientOf(local, 1);
                 ClickLedgerClient older = clientOf(local, 2)) {
-            Instant now = Instant.parse(newer.get("/v1/clock").required("now").asString());
+            Instant now = Instant.parse(newer.get("/v1/status").required("now").asString());
             Batch.Builder clicks = new Batch.Builder(Batch.Kind.CLICKS);
             clicks.add(new Click("free", 17, 4211, now, -1, null));
             for (int click = 0; click < 1000; click++) {
