@@ -6,6 +6,7 @@ import clickledger.blocks.ByteWriter;
 import clickledger.blocks.ClickRow;
 import clickledger.blocks.PackedBodyWriter;
 import clickledger.client.http.Routes;
+import clickledger.client.http.Way;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +51,12 @@ public final class Batch {
     /** Whether {@link OpenBatches} made it. */
     final boolean isSorted;
 
-    /** Of all its items, when they were sorted; or {@link Routes#NO_NODE}. */
-    final int leader;
+    /** For its first try. */
+    final Way way;
 
     private volatile int @Nullable [] keys;
 
-    private Batch(Builder from, boolean isSorted, int leader) {
+    private Batch(Builder from, boolean isSorted, Way way) {
         kind = from.kind;
         path = kind.path;
         items = Arrays.copyOf(from.body, from.bytes);
@@ -63,7 +64,7 @@ public final class Batch {
         rows = from.rows;
         jsonBytes = from.jsonBytes;
         this.isSorted = isSorted;
-        this.leader = leader;
+        this.way = way;
     }
 
     private Batch(Batch same, String path) {
@@ -74,7 +75,7 @@ public final class Batch {
         rows = same.rows;
         jsonBytes = same.jsonBytes;
         isSorted = same.isSorted;
-        leader = same.leader;
+        way = same.way;
     }
 
     public int size() {
@@ -186,7 +187,7 @@ public final class Batch {
     /** Collects items. It is empty again after {@link #build}, and is not thread-safe. */
     public static final class Builder {
         private final Kind kind;
-        private byte[] body = new byte[1024];
+        private byte[] body = new byte[256];
         private int[] lineEnds = new int[16];
         private int bytes;
         private int items;
@@ -273,16 +274,16 @@ public final class Batch {
             }
         }
 
-        Batch buildFor(int leader) {
-            return build(true, leader);
+        Batch buildFor(Way way) {
+            return build(true, way);
         }
 
         public Batch build() {
-            return build(false, Routes.NO_NODE);
+            return build(false, Way.to(Routes.NO_NODE));
         }
 
-        private Batch build(boolean isSorted, int leader) {
-            Batch batch = new Batch(this, isSorted, leader);
+        private Batch build(boolean isSorted, Way way) {
+            Batch batch = new Batch(this, isSorted, way);
             clear();
             return batch;
         }

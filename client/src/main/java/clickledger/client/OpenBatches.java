@@ -1,13 +1,16 @@
 package clickledger.client;
 
 import clickledger.client.http.Routes;
+import clickledger.client.http.Way;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Sorts items into one open batch for each leader. A batch closes when it is full, or its first item has lingered. Those that are then too
@@ -15,6 +18,10 @@ import java.util.function.Supplier;
  *
  * <p>A busy sender sends every batch straight to its leader. Among many nodes its batches linger longer, since a request's packets
  * cost more than its items, and each node gets only a small share of those.
+ *
+ * <p>In a large cluster, gateways that each call every shard would make nodes times shards messages on every beat. So there the leaders
+ * are divided into sectors, the more the more items there are, and each request goes through a node of its own sector. And a
+ * sender that has only an item or two at a time sends them straight, which costs no more than a gateway's calls would.
  *
  * @param <T> what the caller keeps with each item
  */
@@ -27,13 +34,36 @@ public final class OpenBatches<T> {
 
     private static final int MOST_LINGERS = 4;
 
+    /** Among fewer, all gateways' calls together are too few to matter. */
+    private static final int MANY_NODES = 12;
+
+    /** A sender with fewer in the longer linger would gain nothing by it. */
+    private static final int FEWEST_LINGERING_ITEMS = 8;
+
+    private static final int MOST_TINY_REQUESTS = 3;
+
+    /** A sender that has something for each node less often than this keeps to one connection. */
+    private static final long WARM_NS = 3_000_000_000L;
+
+    private static final int GAPS_IN_THE_MEAN = 8;
+
     private final Supplier<Routes> routes;
     private final Batch.Kind kind;
     private final int batchItems;
     private final long lingerNs;
     private final Map<Integer, Open<T>> byLeader = new HashMap<>();
     private final List<Closed<T>> closed = new ArrayList<>();
+
+    /** Makes each sender keep to its own gateway in a sector. */
+    private final int salt = ThreadLocalRandom.current().nextInt();
+
+    private int nodes;
     private boolean isBusy;
+    private long openedNs;
+
+    /** Between the first items of batches. */
+    private long meanGapNs = WARM_NS;
+
     private long currentLingerNs;
     private long countedItems;
     private long countedSinceNs;
@@ -89,7 +119,8 @@ public final class OpenBatches<T> {
         }
         if (open.tags.isEmpty()) {
             open.sinceNs = nowNs.getAsLong();
-            judgeRate(known.nodeCount(), open.sinceNs);
+            nodes = known.nodeCount();
+            judgeRate(open.sinceNs);
         }
         countedItems++;
         append(open, item, offset, length, tag);
@@ -135,13 +166,17 @@ public final class OpenBatches<T> {
     }
 
     /** The sender is busy if, at its recent rate, the longer linger gives each node enough for a request. */
-    private void judgeRate(int nodes, long nowNs) {
+    private void judgeRate(long nowNs) {
+        long gapNs = countedItems == 0 ? WARM_NS : Math.min(nowNs - openedNs, WARM_NS);
+        meanGapNs += (gapNs - meanGapNs) / GAPS_IN_THE_MEAN;
+        openedNs = nowNs;
         long longerNs =
                 Math.max(lingerNs, MOST_LINGERS * Math.min(nodes * LINGER_NS_PER_NODE / MOST_LINGERS, lingerNs));
         long elapsedNs = nowNs - countedSinceNs;
         if (countedItems == 0 || elapsedNs > longerNs) {
-            isBusy = nodes > 0 && (double) countedItems * longerNs / elapsedNs >= FEWEST_DIRECT_ITEMS * nodes;
-            currentLingerNs = isBusy ? longerNs : lingerNs;
+            double items = (double) countedItems * longerNs / elapsedNs;
+            isBusy = nodes > 0 && items >= FEWEST_DIRECT_ITEMS * nodes;
+            currentLingerNs = isBusy || (nodes >= MANY_NODES && items >= FEWEST_LINGERING_ITEMS) ? longerNs : lingerNs;
             countedItems = 0;
             countedSinceNs = nowNs;
         }
@@ -165,31 +200,55 @@ public final class OpenBatches<T> {
             }
         }
         if (small.stream().anyMatch(isDue)) {
-            join(small);
+            closeSmall(small);
         }
     }
 
-    /** Each batch stays whole, and so each id's items stay together. */
-    private void join(List<Open<T>> small) {
+    private void closeSmall(List<Open<T>> small) {
+        if (nodes < MANY_NODES) {
+            join(small, Routes.NO_NODE);
+            return;
+        }
+        if (small.size() <= MOST_TINY_REQUESTS && meanGapNs * nodes < WARM_NS) {
+            small.forEach(this::close);
+            return;
+        }
+        // The root weighs this sender's requests against all gateways' calls.
+        // With powers of two, a busier sender's sectors lie within a quieter one's.
+        int items = small.stream().mapToInt(open -> open.tags.size()).sum();
+        int sectors = Integer.highestOneBit((int) Math.sqrt(items));
+        if (sectors < 2) {
+            join(small, Routes.NO_NODE);
+            return;
+        }
+        Routes known = routes.get();
+        small.stream()
+                .collect(Collectors.groupingBy(open -> open.leader % sectors))
+                .forEach((sector, some) -> join(some, known.gatewayOf(sector, sectors, salt)));
+    }
+
+    /** Each batch stays whole, and so each id's items stay together. With {@link Routes#NO_NODE} any gateway will do. */
+    private void join(List<Open<T>> small, int gateway) {
+        Way way = new Way(Way.Kind.GATEWAY, gateway);
         Open<T> joined = small.get(0);
         for (Open<T> next : small.subList(1, small.size())) {
             if (joined.tags.size() + next.tags.size() <= batchItems && joined.lines.takeAllOf(next.lines)) {
                 joined.tags.addAll(next.tags);
                 renew(next);
             } else {
-                close(joined, Routes.NO_NODE);
+                close(joined, way);
                 joined = next;
             }
         }
-        close(joined, Routes.NO_NODE);
+        close(joined, way);
     }
 
     private Open<T> close(Open<T> open) {
-        return close(open, open.leader);
+        return close(open, Way.to(open.leader));
     }
 
-    private Open<T> close(Open<T> open, int leader) {
-        closed.add(new Closed<>(open.lines.buildFor(leader), open.tags));
+    private Open<T> close(Open<T> open, Way way) {
+        closed.add(new Closed<>(open.lines.buildFor(way), open.tags));
         return renew(open);
     }
 

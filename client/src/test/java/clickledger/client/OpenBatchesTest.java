@@ -17,7 +17,7 @@ class OpenBatchesTest {
     private static final long SECOND_NS = 1_000_000_000;
     private static final long LINGER_NS = 5_000_000;
 
-    private final Routes routes = routes();
+    private final Routes routes = routes(NODES);
     private final OpenBatches<Added> batches = new OpenBatches<>(() -> routes, Batch.Kind.CLICKS, 500, LINGER_NS);
     private final Random random = new Random(1);
     private long nowNs = -SECOND_NS;
@@ -36,13 +36,16 @@ class OpenBatchesTest {
     }
 
     @Test
-    void aSenderThatSlowsDownJoinsItsClicksAndKeepsToItsOwnLinger() {
+    void aSenderThatSlowsDownJoinsItsClicksBySectorsAndThenKeepsToItsOwnLinger() {
         sendForASecond(170_000);
         sendForASecond(10_000);
 
         assertThat(sendForASecond(10_000))
-                .hasSizeBetween(190, 210)
-                .allMatch(sent -> sent.leaders > 1 && sent.waitedNs < 1.1 * LINGER_NS);
+                .hasSizeBetween(380, 420)
+                .allMatch(sent -> sent.leaders > 1 && sent.leaders <= 4 && sent.waitedNs < 4.1 * LINGER_NS);
+
+        sendForASecond(250);
+        assertThat(sendForASecond(250)).allMatch(sent -> sent.waitedNs < 2 * LINGER_NS);
     }
 
     private List<Sent> sendForASecond(int clicks) {
@@ -64,12 +67,12 @@ class OpenBatchesTest {
         return sent;
     }
 
-    private static Routes routes() {
-        String nodes = IntStream.rangeClosed(1, NODES)
+    static Routes routes(int count) {
+        String nodes = IntStream.rangeClosed(1, count)
                 .mapToObj(id -> "{\"id\":%d,\"url\":\"http://127.0.0.1:%d\",\"state\":\"ready\"}".formatted(id, id))
                 .collect(joining(","));
-        String ranges = IntStream.range(0, NODES)
-                .mapToObj(i -> "{\"from\":%d,\"node\":%d}".formatted((1L << 32) / NODES * i, i + 1))
+        String ranges = IntStream.range(0, count)
+                .mapToObj(i -> "{\"from\":%d,\"node\":%d}".formatted((1L << 32) / count * i, i + 1))
                 .collect(joining(","));
         return Routes.parse("{\"node\":1,\"nodes\":[%s],\"clicks\":[%s],\"advertisers\":[]}"
                 .formatted(nodes, ranges)

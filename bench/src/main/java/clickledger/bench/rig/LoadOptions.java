@@ -142,6 +142,12 @@ final class LoadOptions {
     @Nullable
     Boolean packed;
 
+    @Option(
+            names = "--senders",
+            paramLabel = "N",
+            description = "With --routing, batch as N programs would that share this part's attempts (one a thread).")
+    int senders = 1;
+
     @Option(names = "--mixed-sizes", description = "Requests hold from one attempt up, and --request-size on average.")
     boolean mixedSizes;
 
@@ -313,7 +319,8 @@ final class LoadOptions {
                         new RequestShape(requestSize(), mixedSizes, uneven),
                         routing,
                         packed != null ? packed : routing && times == TrafficFormat.Times.EPOCH,
-                        senders(manualClock),
+                        senders,
+                        sendingThreads(manualClock),
                         part - 1,
                         parts),
                 reads,
@@ -349,12 +356,17 @@ final class LoadOptions {
 
     /** A connection carries one request at a time, so too few would cap the rate whenever answers are slow. */
     private int usualMaxConnections(long possible) {
-        long wanted = Math.round(peak() / parts / requestSize() * SECONDS_UNDER_WAY);
+        long wanted = Math.round(requestsPerSecond() * SECONDS_UNDER_WAY);
         return (int) Math.max(USUAL_MAX_CONNECTIONS, Math.min(wanted, possible));
     }
 
+    /** At most. A small sender may make one for each attempt. */
+    private double requestsPerSecond() {
+        return peak() / parts / (senders > 1 ? 1 : requestSize());
+    }
+
     /** A thread keeps time well up to about 1.5 million attempts or 100,000 requests a second. */
-    private int senders(boolean manualClock) {
+    private int sendingThreads(boolean manualClock) {
         return threads(manualClock, 1.5e6, 100e3, Runtime.getRuntime().availableProcessors() / 2);
     }
 
@@ -367,8 +379,7 @@ final class LoadOptions {
         if (threads != null) {
             return threads;
         }
-        double wanted =
-                manualClock ? 2 : peak() / parts * (1 / attemptsPerThread + 1 / (requestsPerThread * requestSize()));
+        double wanted = manualClock ? 2 : peak() / parts / attemptsPerThread + requestsPerSecond() / requestsPerThread;
         return Math.clamp((long) Math.ceil(wanted), 1, Math.max(1, most));
     }
 }

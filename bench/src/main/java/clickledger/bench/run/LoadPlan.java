@@ -31,12 +31,13 @@ public record LoadPlan(
             RequestShape shape,
             boolean routing,
             boolean packed,
+            int senders,
             int threads,
             int part,
             int parts) {
         public Sending {
-            if (threads < 1 || part < 0 || part >= parts) {
-                throw new IllegalArgumentException("threads and parts are counted from 1");
+            if (senders < 1 || threads < 1 || part < 0 || part >= parts) {
+                throw new IllegalArgumentException("senders, threads and parts are counted from 1");
             }
         }
     }

@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /** Turns spans of the traffic into requests, and keeps the run's first failure. */
 final class LoadSender {
@@ -56,7 +57,7 @@ final class LoadSender {
         long block = sending.shape().blockAttempts();
         long stride = block * sending.parts();
         AtomicLong next = new AtomicLong(from + block * sending.part());
-        for (int thread = 0; thread < Math.ceilDiv(sending.threads(), origins.size()) * origins.size(); thread++) {
+        for (int thread = 0; thread < threads(); thread++) {
             Origin origin = origins.get(thread % origins.size());
             crew.start("clicks-" + thread, origin, () -> {
                 Attempts attempts = sending.routing() ? routed(origin) : plain(origin);
@@ -73,6 +74,10 @@ final class LoadSender {
             });
         }
         return () -> Math.min(to, next.get());
+    }
+
+    private int threads() {
+        return Math.ceilDiv(sending.threads(), origins.size()) * origins.size();
     }
 
     private Attempts plain(Origin origin) {
@@ -101,7 +106,9 @@ final class LoadSender {
 
     private Attempts routed(Origin origin) {
         return new RoutedAttempts(
-                origin.writer().openBatches(Batch.Kind.CLICKS),
+                Stream.generate(() -> origin.writer().<Meter.Due>openBatches(Batch.Kind.CLICKS))
+                        .limit(Math.ceilDiv(sending.senders(), threads()))
+                        .toList(),
                 new TrafficWriter(traffic, sending.format()),
                 traffic.schedule(),
                 sending,

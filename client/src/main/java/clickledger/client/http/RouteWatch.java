@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteWatch {
     private static final int REQUESTS_PER_ASKING = 20;
+
+    /** The routes of many nodes cost as much as a request for each. */
+    private static final int REQUESTS_PER_ASKING_AND_NODE = 4;
+
     private static final long BUSY_INTERVAL_NS = MILLISECONDS.toNanos(500);
     private static final long QUIET_INTERVAL_NS = SECONDS.toNanos(10);
     private static final long TROUBLED_INTERVAL_NS = MILLISECONDS.toNanos(200);
@@ -67,7 +71,10 @@ final class RouteWatch {
     }
 
     private boolean isDue(long requests, long nowNs) {
-        long intervalNs = requests >= REQUESTS_PER_ASKING ? BUSY_INTERVAL_NS : QUIET_INTERVAL_NS;
+        int enough = Math.max(
+                REQUESTS_PER_ASKING,
+                REQUESTS_PER_ASKING_AND_NODE * steering.routes().nodeCount());
+        long intervalNs = requests >= enough ? BUSY_INTERVAL_NS : QUIET_INTERVAL_NS;
         if (troubled && steering.routes().areKnown()) {
             intervalNs = TROUBLED_INTERVAL_NS;
         }

@@ -71,6 +71,14 @@ public final class Routes {
         return clicks.leaderOf(clickKey);
     }
 
+    /** One of the ready nodes whose id leaves {@code sector} when divided by {@code sectors}, or {@link #NO_NODE}. */
+    public int gatewayOf(int sector, int sectors, int choice) {
+        List<Node> fit = nodes.stream()
+                .filter(node -> node.id % sectors == sector && node.isReady())
+                .toList();
+        return fit.isEmpty() ? NO_NODE : fit.get(Math.floorMod(choice, fit.size())).id;
+    }
+
     public int leaderOfAdvertiser(long id) {
         int mixed = (int) (id % ADVERTISER_MODULUS * ADVERTISER_MULTIPLIER % ADVERTISER_MODULUS);
         return advertisers.leaderOf(Integer.toUnsignedLong(mixed << (Integer.SIZE - PARTITION_BITS)));

@@ -1,6 +1,6 @@
 package clickledger.client.http;
 
-/** Which node a request should go to. While no {@link Routes} are known, every way takes the nodes in turn. */
+/** Which node a request should go to. While no {@link Routes} are known, every way takes the nodes in turn. A way through a gateway may name it as its leader. */
 public record Way(Kind kind, int leader) {
     /** For a request whose answer may depend on the node that the user has named. */
     public static final Way GIVEN_NODE = new Way(Kind.GIVEN_NODE, Routes.NO_NODE);
