@@ -27,3 +27,5 @@ of the threads that take part in rounds: the network loops, the peers', the repl
 | The loops were busy for over a quarter of the last beats | The likeliest. A loop reads for only 4 ms before it ends a round, which must then grow too |
 
 `Linger.NEXT_BEAT_MS` must follow the beat. `experiments/overload/switches.patch` has the change that was timed.
+
+`BeatLength` now takes round trips off a write's time, which removes the objection to the first rule. But once commits take 20 ms, entries are that far apart anyway, so by reasoning only the gateways' messages would be saved. It is still not built.
