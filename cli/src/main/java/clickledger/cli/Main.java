@@ -16,6 +16,7 @@ import clickledger.cli.billing.InvoiceCommand;
 import clickledger.cli.billing.PeriodsCommand;
 import clickledger.cli.billing.SourcesCommand;
 import clickledger.cli.billing.SpendCommand;
+import clickledger.cli.budgets.CampaignsCommand;
 import clickledger.cli.credits.CreditsCommand;
 import clickledger.cli.files.BackfillCommand;
 import clickledger.cli.files.ImportCommand;
@@ -77,6 +78,7 @@ public final class Main {
             BackfillCommand.class,
             VoidCommand.class,
             CreditsCommand.class,
+            CampaignsCommand.class,
             RulesCommand.class,
             ExportCommand.class,
             VerifyCommand.class,

@@ -21,12 +21,20 @@ public final class Batch {
         VERDICTS("/v1/verdicts"),
         CREDITS("/v1/credits"),
         /** Credits that are only judged, and not stored. */
-        CREDIT_PREVIEWS("/v1/credits/preview");
+        CREDIT_PREVIEWS("/v1/credits/preview"),
+        CAMPAIGNS("/v1/campaigns"),
+        CAMPAIGN_PREVIEWS("/v1/campaigns/preview"),
+        CAMPAIGN_ADS("/v1/campaign-ads"),
+        CAMPAIGN_AD_PREVIEWS("/v1/campaign-ads/preview");
 
         final String path;
 
         Kind(String path) {
             this.path = path;
+        }
+
+        boolean takesDeclarations() {
+            return this == VERDICTS || this == CREDITS || this == CREDIT_PREVIEWS;
         }
 
         boolean hasClickIds() {

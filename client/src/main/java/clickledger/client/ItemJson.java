@@ -3,6 +3,7 @@ package clickledger.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,32 @@ final class ItemJson {
             item.number(",\"ad_id\":", adId);
         }
         return item.end();
+    }
+
+    static byte[] of(Campaign campaign) {
+        // Java's own constant for UTC has another name.
+        String zone =
+                campaign.zone().equals(ZoneOffset.UTC) ? "UTC" : campaign.zone().getId();
+        return new ItemJson("{\"campaign_id\":", Long.toString(campaign.campaignId()))
+                .number(",\"advertiser_id\":", campaign.advertiserId())
+                .number(",\"version\":", campaign.version())
+                .text(",\"zone\":", zone)
+                .numberOrNull(",\"daily_micros\":", campaign.dailyMicros())
+                .numberOrNull(",\"lifetime_micros\":", campaign.lifetimeMicros())
+                .end();
+    }
+
+    static byte[] of(CampaignAd ad) {
+        return new ItemJson("{\"ad_id\":", Long.toString(ad.adId()))
+                .number(",\"advertiser_id\":", ad.advertiserId())
+                .number(",\"version\":", ad.version())
+                .number(",\"campaign_id\":", ad.campaignId())
+                .end();
+    }
+
+    private ItemJson numberOrNull(String start, @Nullable Long value) {
+        json.append(start).append(value);
+        return this;
     }
 
     private ItemJson number(String start, long value) {

@@ -8,13 +8,10 @@ import tools.jackson.databind.JsonNode;
 
 /** Follows each ad's spend on one day. It is for one thread at a time. */
 public final class SpendFollower {
-    private final ClickLedgerClient client;
-    private final LocalDate day;
-    private String cursor = "";
+    private final FeedReader<AdSpend> feed;
 
     SpendFollower(ClickLedgerClient client, LocalDate day) {
-        this.client = client;
-        this.day = day;
+        feed = new FeedReader<>(client, "/v1/spend?limit=10000&day=" + day, "ads", SpendFollower::adOf);
     }
 
     /**
@@ -24,15 +21,7 @@ public final class SpendFollower {
      * @return the watermark: the totals now include everything that was received before it
      */
     public Instant catchUp(Consumer<List<AdSpend>> onPage) {
-        while (true) {
-            JsonNode page = client.get("/v1/spend?limit=10000&day=" + day + "&cursor=" + cursor);
-            onPage.accept(
-                    page.required("ads").valueStream().map(SpendFollower::adOf).toList());
-            cursor = page.required("next_cursor").stringValue();
-            if (page.required("caught_up").booleanValue()) {
-                return Instant.parse(page.required("watermark").stringValue());
-            }
-        }
+        return feed.catchUp(onPage);
     }
 
     private static AdSpend adOf(JsonNode ad) {

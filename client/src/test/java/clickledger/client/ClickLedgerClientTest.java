@@ -154,7 +154,14 @@ class ClickLedgerClientTest {
             assertThat(node.received)
                     .map(StubNode.Received::target)
                     .containsExactly(
-                            "/v1/clicks", "/v1/verdicts" + query, "/v1/credits" + query, "/v1/credits/preview" + query);
+                            "/v1/clicks",
+                            "/v1/verdicts" + query,
+                            "/v1/credits" + query,
+                            "/v1/credits/preview" + query,
+                            "/v1/campaigns",
+                            "/v1/campaigns/preview",
+                            "/v1/campaign-ads",
+                            "/v1/campaign-ads/preview");
         }
     }
 

@@ -23,6 +23,15 @@ const WHY_NONE = {
 };
 
 /**
+ * What goes with a cost that budgets have capped.
+ * @param {{ overdelivery_micros?: bigint }} bill
+ * @param {"div" | "span"} tag
+ */
+export function lessOverdelivery({ overdelivery_micros: micros }, tag) {
+  return micros !== undefined && h(tag, {}, "Overdelivery ", money(-micros, "+"));
+}
+
+/**
  * @param {Column<Api.Invoice>} distinguishing what tells the invoices of one list apart
  * @returns {Column<Api.Invoice>[]}
  */
@@ -36,7 +45,7 @@ export function invoiceColumns(distinguishing) {
     distinguishing,
     numberColumn("Voided", (invoice) => count(invoice.voided)),
     numberColumn("Billed clicks", (invoice) => count(invoice.clicks)),
-    numberColumn(inCurrency("Cost"), (invoice) => money(invoice.cost_micros)),
+    numberColumn(inCurrency("Cost"), (invoice) => [money(invoice.cost_micros), lessOverdelivery(invoice, "div")]),
     numberColumn("Credits and charges", (invoice) => money(-invoice.credits_micros, "+")),
     numberColumn(inCurrency("Due"), (invoice) => amountDue(invoice.amount_due)),
   ];
@@ -96,6 +105,7 @@ export function invoicePage(visit) {
       return [card("No invoice", empty(invoice)), invoice === WHY_NONE[404] && earlierDays(visit)];
     }
     const month = period.slice(0, 7);
+    const capped = invoice.overdelivery_micros === undefined ? "" : " less overdelivery";
     fill(
       actions,
       h("a", { class: "button", href: dayAddress(advertiser, period) }, "Dashboard of this day"),
@@ -116,7 +126,7 @@ export function invoicePage(visit) {
           amountDue(invoice.amount_due),
           invoice.amount_due < 0n
             ? "A credit"
-            : `Cost${invoice.credit_count > 0 ? ", credits and charges," : ""} plus rounding`,
+            : `Cost${capped}${invoice.credit_count > 0 ? ", credits and charges," : ""} plus rounding`,
         ],
       ),
       summaryCard(signal, invoice),
@@ -126,6 +136,7 @@ export function invoicePage(visit) {
           creditsTable(signal, advertiser, { period }),
           note("Together they change the bill by ", money(-invoice.credits_micros, "+")),
         ),
+      invoice.overdelivery_micros !== undefined && overdeliveryCard(signal, lines.path),
       card(
         "Lines",
         growingTable(signal, lines, invoice),
@@ -144,6 +155,24 @@ export function invoicePage(visit) {
     heading(`Invoice for ${period}`, { trail, actions }),
     loaded(signal, load, render, (invoice) => (invoice === WHY_NONE[409] ? REFRESH_MS : null)),
   ];
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} invoicePath
+ */
+function overdeliveryCard(signal, invoicePath) {
+  /** @type {Column<Api.Overdelivery>[]} */
+  const columns = [
+    { title: "Campaign", cell: (line) => line.campaign_id },
+    { title: "Its day", cell: (line) => line.day },
+    numberColumn(inCurrency("Amount"), (line) => money(-line.amount_micros, "+")),
+  ];
+  return card(
+    "Overdelivery",
+    note("Cost beyond a campaign's budget is not billed. A plus takes back some of what an earlier invoice left out."),
+    pagedTable(signal, { path: invoicePath, field: "overdelivery", columns, whenEmpty: "None.", hasFullPages: true }),
+  );
 }
 
 /**
@@ -168,6 +197,7 @@ function summaryCard(signal, invoice) {
       [`Clicks of ${invoice.period}`, money(ownDay)],
       ["Earlier days", money(invoice.cost_micros - ownDay)],
       invoice.credit_count > 0 && ["Credits and charges", money(-invoice.credits_micros)],
+      invoice.overdelivery_micros !== undefined && ["Overdelivery", money(-invoice.overdelivery_micros)],
       ["Rounding", money(invoice.rounding_micros)],
       [invoice.amount_due < 0n ? "Amount credited" : "Amount due", money(invoice.amount_due * microsPerMinorUnit)],
     ];

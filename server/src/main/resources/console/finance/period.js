@@ -49,6 +49,14 @@ export function periodPage({ values: [name], signal }) {
       sourcesCard(name),
       recount.conflicts > 0 && conflictsCard(name, signal),
       recount.unmatched_verdicts > 0 && unmatchedCard(name, signal),
+      period.overdelivery_micros !== undefined &&
+        card(
+          "Overdelivery",
+          note(
+            "Cost beyond budgets is in the figures above, and changes the invoices by ",
+            money(-period.overdelivery_micros, "+"),
+          ),
+        ),
       may("finance") && invoicesCard(name, signal),
       may("finance") &&
         Boolean(period.credit_count) &&

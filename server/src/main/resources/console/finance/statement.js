@@ -6,7 +6,7 @@ import { advertiserLink, periodLink } from "../ui/links.js";
 import { loaded } from "../ui/loading.js";
 import { card, heading, link, tiles } from "../ui/parts.js";
 import { table } from "../ui/table.js";
-import { invoiceColumns } from "./invoice.js";
+import { invoiceColumns, lessOverdelivery } from "./invoice.js";
 
 const REFRESH_MS = 5_000;
 
@@ -18,7 +18,7 @@ export function statementPage({ values: [advertiser, month], signal }) {
     return [
       tiles(
         ["Billed clicks", count(statement.clicks), `After ${count(statement.voided)} voided`],
-        [inCurrency("Cost"), money(statement.cost_micros)],
+        [inCurrency("Cost"), money(statement.cost_micros), lessOverdelivery(statement, "span")],
         [inCurrency("Credits and charges"), money(-statement.credits_micros, "+")],
         [
           inCurrency("Amount due"),

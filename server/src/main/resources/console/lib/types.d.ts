@@ -1,6 +1,6 @@
 /** The answers of the HTTP API, as `exact-json.js` reads them: ids and times are strings, and money is a bigint. */
 declare namespace Api {
-  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "credits" | "operator";
+  type Role = "ingest" | "advertiser" | "fraud" | "finance" | "spend" | "credits" | "budgets" | "operator";
   type PeriodState = "open" | "closing" | "sealed";
   type Step = "minute" | "hour" | "day" | "month";
   type Reason = "on_time" | "late" | "fraud" | "reinstated" | "recount";
@@ -123,6 +123,7 @@ declare namespace Api {
     cost_micros?: bigint;
     credit_count?: number;
     credits_micros?: bigint;
+    overdelivery_micros?: bigint;
     recount?: Reconciliation;
     seal_hash?: string;
     previous_seal_hash?: string;
@@ -155,6 +156,7 @@ declare namespace Api {
   interface Statement extends Totals {
     final: boolean;
     credits_micros: bigint;
+    overdelivery_micros?: bigint;
     amount_due: bigint;
     invoices: Invoice[];
   }
@@ -167,8 +169,14 @@ declare namespace Api {
     currency: string;
     credit_count: number;
     credits_micros: bigint;
+    overdelivery_micros?: bigint;
     amount_due: bigint;
     rounding_micros: bigint;
+  }
+  interface Overdelivery {
+    campaign_id: string;
+    day: string;
+    amount_micros: bigint;
   }
   interface Credit {
     number: number;

@@ -138,6 +138,11 @@ class RestoreTest {
             keep = 1 + random.nextInt(2);
         }
 
+        Run withBudgets() {
+            old.withBudgets();
+            return this;
+        }
+
         Outcome run() {
             try {
                 old.faults().start();

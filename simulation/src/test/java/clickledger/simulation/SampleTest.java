@@ -21,6 +21,7 @@ class SampleTest {
                 sample("backfills", seed -> new Schedule(seed).withBackfills().run()),
                 sample("regions", RegionsTest::runWithFaults),
                 sample("entries in flight", InFlightTest::run),
+                sample("budgets", seed -> new Schedule(seed).withBudgets().run()),
                 sample("growth", seed -> GrowthTest.run(seed, UnaryOperator.identity())),
                 sample("bad links", seed -> new BadLinkSchedule(seed).run()),
                 sample("consensus", seed -> new ConsensusSchedule(seed).run()),

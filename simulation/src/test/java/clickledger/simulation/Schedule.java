@@ -15,6 +15,7 @@ import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
+import clickledger.testkit.BudgetModel;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,7 +36,7 @@ final class Schedule {
             Map<World.StoringStep, Long> storingSteps) {}
 
     /** What the clients had been told at some moment. */
-    record Confirmed(int items, TokenUsers.Confirmed tokens, int credits) {}
+    record Confirmed(int items, TokenUsers.Confirmed tokens, int credits, int budgets) {}
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -47,6 +48,7 @@ final class Schedule {
     private final Readers readers;
     private final TokenUsers tokens;
     private final CreditSenders credits;
+    private final BudgetSenders budgets;
     private final Faults faults;
     private final Inspector inspector;
     private final BorderTraffic traffic;
@@ -55,6 +57,9 @@ final class Schedule {
     private boolean backfills = Boolean.getBoolean("simulation.backfills");
 
     private boolean bursts;
+
+    /** The property adds them to any test's schedules. */
+    private boolean hasBudgets = Boolean.getBoolean("simulation.budgets");
 
     Schedule(long seed) {
         this(seed, Setup.draw(seed), UnaryOperator.identity());
@@ -72,6 +77,7 @@ final class Schedule {
         readers = new Readers(world, time);
         tokens = new TokenUsers(world);
         credits = new CreditSenders(world);
+        budgets = new BudgetSenders(world);
         faults = new Faults(world);
         inspector = new Inspector(world);
         traffic = new BorderTraffic(new Random(seed), world.spec().calendar(), setup.clickIds());
@@ -86,6 +92,12 @@ final class Schedule {
     /** Each step then begins with a few writes, some milliseconds apart. */
     Schedule inBursts() {
         bursts = true;
+        return this;
+    }
+
+    /** Its advertisers then set and change budgets, and an ad server paces them. */
+    Schedule withBudgets() {
+        hasBudgets = true;
         return this;
     }
 
@@ -114,13 +126,15 @@ final class Schedule {
     }
 
     Confirmed confirmed() {
-        return new Confirmed(writers.confirmed.size(), tokens.confirmed(), credits.confirmed());
+        return new Confirmed(writers.confirmed.size(), tokens.confirmed(), credits.confirmed(), budgets.confirmed());
     }
 
     /** For a restored cluster: its clients are the old one's, and rely on what was confirmed before the gap or the backup. */
     void continueFrom(Schedule old, long completeThroughMs, Confirmed beforeBackup) {
         tokens.continueFrom(old.tokens, beforeBackup.tokens());
         credits.continueFrom(old.credits, beforeBackup.credits());
+        budgets.continueFrom(old.budgets, beforeBackup.budgets());
+        hasBudgets = old.hasBudgets;
         writers.sent.addAll(old.writers.sent);
         writers.certainlyNotStored.addAll(old.writers.certainlyNotStored);
         writers.confirmed.addAll(old.writers.confirmed.subList(0, beforeBackup.items()));
@@ -164,6 +178,9 @@ final class Schedule {
             readers.readSomething();
             tokens.act();
             credits.act();
+            if (hasBudgets) {
+                budgets.act();
+            }
             int kind = random.nextInt(20);
             if (kind < 12) {
                 sendAttempts(1 + random.nextInt(6));
@@ -205,8 +222,8 @@ final class Schedule {
 
     /** Lets every period that has anything billed to it seal, and returns the last one's cut. */
     long sealAll() {
-        boolean answered =
-                scheduler.runUntil(() -> writers.allAnswered() && credits.allAnswered(), Inspector.PATIENCE_MS);
+        boolean answered = scheduler.runUntil(
+                () -> writers.allAnswered() && credits.allAnswered() && budgets.allAnswered(), Inspector.PATIENCE_MS);
         scheduler.check(answered, LIVE_AFTER_HEALING, () -> "a write is never confirmed");
         faults.awaitRecovery();
         new SetAsideAudit(world).run();
@@ -281,7 +298,9 @@ final class Schedule {
     private long auditSeals(List<Truth> truths, long endMs) {
         int lastPeriod = world.spec().calendar().firstUncutPeriod(endMs) - 1;
         credits.audit(inspector);
-        SealAudit audit = new SealAudit(inspector, truths);
+        BudgetModel model = budgets.audit(inspector);
+        budgets.auditPacing(inspector, model, Truth.costs(truths, Integer.MAX_VALUE));
+        SealAudit audit = new SealAudit(inspector, truths, model);
         long adjustments = 0;
         for (int period = world.spec().firstPeriod(); period <= lastPeriod; period++) {
             Seal seal = inspector.ask(ShardId.CONTROL, new GetPeriod(period)).seal();

@@ -9,20 +9,26 @@ import clickledger.core.ledger.InvoiceReads.Invoice;
 import clickledger.core.ledger.InvoiceReads.Line;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
 import clickledger.core.ledger.InvoiceReads.ListLines;
+import clickledger.core.ledger.Overdelivery;
+import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
 import clickledger.simulation.world.World;
+import clickledger.testkit.BudgetModel;
 import clickledger.testkit.CountingModel.Change;
 import clickledger.testkit.CreditModel;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks every seal and invoice against the model, period by period. */
 final class SealAudit {
@@ -34,11 +40,18 @@ final class SealAudit {
     private final ClusterSpec spec;
     private final List<Truth> truths;
     private final CreditModel credits;
+    private final BudgetModel budgets;
+    private final Map<BudgetModel.Day, BigInteger> excessMicros = new HashMap<>();
     private final Map<Long, BigInteger> billedMicros = new HashMap<>();
     private String previousHash = "0".repeat(64);
     private long nextInvoiceNumber = 1;
 
     SealAudit(Inspector inspector, List<Truth> truths) {
+        this(inspector, truths, new BudgetModel(List.of()));
+    }
+
+    SealAudit(Inspector inspector, List<Truth> truths, BudgetModel budgets) {
+        this.budgets = budgets;
         this.inspector = inspector;
         this.truths = truths;
         credits = CreditSenders.modelOf(inspector);
@@ -107,6 +120,7 @@ final class SealAudit {
                         CreditSum.of(entry.credit().amountMicros()),
                         CreditSum::plus));
         expect(seal.creditSum(), credited.values().stream().reduce(CreditSum.ZERO, CreditSum::plus), seal, "credits");
+        Map<Long, CreditSum> overdelivery = checkOverdelivery(seal);
         for (ShardId shard : spec.initialMap().ledgerShards()) {
             for (Line line : inspector
                     .ask(shard, new ListLines(seal.period(), Readers.EVERYTHING))
@@ -123,8 +137,14 @@ final class SealAudit {
                 expect(invoice.number(), nextInvoiceNumber++, seal, "next invoice number");
                 BigInteger before = billedMicros.getOrDefault(invoice.advertiserId(), BigInteger.ZERO);
                 expect(invoice.credits(), credited.get(invoice.advertiserId()), seal, "credits on an invoice");
+                expect(
+                        invoice.overdelivery(),
+                        overdelivery.get(invoice.advertiserId()),
+                        seal,
+                        "overdelivery on an invoice");
                 BigInteger after = before.add(invoice.total().costMicros())
-                        .subtract(invoice.creditSum().micros());
+                        .subtract(invoice.creditSum().micros())
+                        .subtract(invoice.overdeliverySum().micros());
                 billedMicros.put(invoice.advertiserId(), after);
                 expect(invoice.amountDue(), rounded(after).subtract(rounded(before)), seal, "amount due");
                 invoiced.merge(invoice.advertiserId(), invoice.total(), Amounts::plus);
@@ -140,7 +160,35 @@ final class SealAudit {
         Map<Long, Amounts> owedByAdvertiser = new HashMap<>();
         owed.forEach((key, amounts) -> owedByAdvertiser.merge(key.advertiserId(), amounts, Amounts::plus));
         credited.keySet().forEach(advertiserId -> owedByAdvertiser.putIfAbsent(advertiserId, Amounts.ZERO));
+        overdelivery.keySet().forEach(advertiserId -> owedByAdvertiser.putIfAbsent(advertiserId, Amounts.ZERO));
         expect(invoiced, owedByAdvertiser, seal, "invoices");
+    }
+
+    /** Gives each advertiser's. */
+    private Map<Long, CreditSum> checkOverdelivery(Seal seal) {
+        Set<Overdelivery> owed = new HashSet<>();
+        budgets.before(seal.cutMs()).days(Truth.costs(truths, seal.period())).forEach((day, figures) -> {
+            BigInteger more = figures.excessMicros().subtract(excessMicros.getOrDefault(day, BigInteger.ZERO));
+            excessMicros.put(day, figures.excessMicros());
+            if (more.signum() != 0) {
+                owed.add(new Overdelivery(
+                        day.advertiserId(), day.campaignId(), (int) day.date().toEpochDay(), more));
+            }
+        });
+        Set<Overdelivery> found = new HashSet<>();
+        for (ShardId shard : seal.hasBudgets() ? spec.initialMap().ledgerShards() : List.<ShardId>of()) {
+            found.addAll(inspector
+                    .ask(shard, new BudgetRequests.ListOverdelivery(seal.period(), null, Readers.EVERYTHING))
+                    .lines());
+        }
+        expect(found, owed, seal, "overdelivery");
+        expect(
+                seal.overdelivery(),
+                owed.stream().map(Overdelivery::asSum).reduce(CreditSum.ZERO, CreditSum::plus),
+                seal,
+                "sum of overdelivery");
+        return owed.stream()
+                .collect(Collectors.toMap(Overdelivery::advertiserId, Overdelivery::asSum, CreditSum::plus));
     }
 
     private BigInteger rounded(BigInteger micros) {

@@ -5,6 +5,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
+import clickledger.testkit.BudgetModel;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.CountingModel.Change;
 import java.math.BigInteger;
@@ -76,6 +77,18 @@ record Truth(List<Judged> rows, List<Change> changes) {
             case VOID -> new Amounts(-1, 1, cost.negate());
             case REINSTATE -> new Amounts(1, -1, cost);
         };
+    }
+
+    /** Of the changes that are billed through a period. */
+    static List<BudgetModel.Cost> costs(List<Truth> truths, int period) {
+        return joined(truths).changes().stream()
+                .filter(change -> change.billingPeriod() <= period)
+                .map(change -> new BudgetModel.Cost(
+                        change.click().advertiserId(),
+                        change.click().adId(),
+                        change.windowStartMs(),
+                        delta(change).costMicros()))
+                .toList();
     }
 
     static Amounts sum(Collection<Change> changes) {

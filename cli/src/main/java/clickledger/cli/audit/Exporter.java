@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Fetches a sealed period through the HTTP API, a few shards at a time. */
@@ -55,7 +56,9 @@ final class Exporter {
             List<Callable<ShardId>> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
                 ShardId shard = ShardId.ledger(i);
-                parts.add(() -> exportLedger(shard, Table.ofLedgerShards(), writer));
+                List<Table> tables =
+                        withBudgets(Table.ofLedgerShards(), seal.ledgerShards().get(i));
+                parts.add(() -> exportLedger(shard, tables, writer));
             }
             if (seal.credits() != null) {
                 parts.add(() -> exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
@@ -81,7 +84,12 @@ final class Exporter {
             ExportWriter writer = new ExportWriter(folder);
             new PeriodEntries(client, period).write(seal.ledgerShards().size(), writer);
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
-                onExported.accept(exportLedger(ShardId.ledger(i), List.of(Table.INVOICES, Table.LINES), writer));
+                onExported.accept(exportLedger(
+                        ShardId.ledger(i),
+                        withBudgets(
+                                List.of(Table.INVOICES, Table.LINES),
+                                seal.ledgerShards().get(i)),
+                        writer));
             }
             if (seal.credits() != null) {
                 onExported.accept(exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
@@ -107,6 +115,10 @@ final class Exporter {
             writer.addTable(shard.index(), table, rows);
         }
         return shard;
+    }
+
+    private static List<Table> withBudgets(List<Table> tables, SealedPeriod.LedgerShard shard) {
+        return Stream.concat(tables.stream(), Table.ofBudgets(shard).stream()).toList();
     }
 
     private ShardId exportArchive(ShardId shard, ExportFolder folder) throws IOException {

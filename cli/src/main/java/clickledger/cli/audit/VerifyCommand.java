@@ -87,6 +87,11 @@ public final class VerifyCommand implements Callable<Integer> {
                     "%s bills %,d credits and charges, which lower its invoices by %,d micros.",
                     period.period(), period.credits(), period.creditsMicros());
         }
+        if (period.overdeliveryMicros().signum() != 0) {
+            output.line(
+                    "%s has overdelivery, which lowers its invoices by %,d micros.",
+                    period.period(), period.overdeliveryMicros());
+        }
         if (period.carriedRows() > 0) {
             output.line(
                     "%s carries %,d old rows, of which %,d were found in earlier exports.",

@@ -34,11 +34,13 @@ record Explanation(ClickLedgerClient client, int limit) {
     /** {@code depth} is how many levels of parts to follow. */
     Step invoice(String period, String advertiser, int depth) {
         ObjectNode invoice = page(QueryString.of("/v1/periods/%s/invoices/%s", period, advertiser));
-        List<Step> credits = invoice.path("credits")
-                .valueStream()
-                .map(credit -> Step.leaf("credit", Wording.credit(credit), credit))
+        List<Step> credits = Stream.concat(
+                        invoice.path("credits")
+                                .valueStream()
+                                .map(credit -> Step.leaf("credit", Wording.credit(credit), credit)),
+                        invoice.path("overdelivery").valueStream().map(line -> overdelivery(advertiser, line, depth)))
                 .toList();
-        invoice.remove("credits");
+        invoice.remove(List.of("credits", "overdelivery"));
         Step lines = step(
                 "invoice",
                 Wording.invoice(invoice, Wording.currencyDigits(client)),
@@ -59,6 +61,21 @@ record Explanation(ClickLedgerClient client, int limit) {
                 lines.data(),
                 Stream.concat(lines.parts().stream(), credits.stream()).toList(),
                 lines.more());
+    }
+
+    private Step overdelivery(String advertiser, JsonNode line, int depth) {
+        QueryString days = QueryString.of(
+                        "/v1/advertisers/%s/campaigns/%s/days", advertiser, Wording.text(line, "campaign_id"))
+                .with("from", Wording.text(line, "day"));
+        List<Step> day = depth == 1
+                ? List.of()
+                : client.get(days.text())
+                        .required("days")
+                        .valueStream()
+                        .limit(1)
+                        .map(found -> Step.leaf("campaign_day", Wording.campaignDay(found), found))
+                        .toList();
+        return new Step("overdelivery", Wording.overdelivery(line), line, day, false);
     }
 
     Step credit(String creditId) {
@@ -83,7 +100,7 @@ record Explanation(ClickLedgerClient client, int limit) {
         Step invoice = switch (answer.status()) {
             case 200 -> {
                 ObjectNode found = ((ObjectNode) JsonMapper.shared().readTree(answer.body()))
-                        .remove(List.of("lines", "credits", "next_cursor"));
+                        .remove(List.of("lines", "credits", "overdelivery", "next_cursor"));
                 yield Step.leaf("invoice", Wording.invoice(found, Wording.currencyDigits(client)), found);
             }
             case 403 -> Step.leaf("invoice", "this token may not read invoices", NullNode.getInstance());

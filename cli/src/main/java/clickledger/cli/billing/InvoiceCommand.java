@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,10 +60,16 @@ public final class InvoiceCommand {
                 invoice.putArray("credits")
                         .addAll(client.list(credits.text(), "credits").toList());
             }
+            if (invoice.has("overdelivery")) {
+                invoice.putArray("overdelivery")
+                        .addAll(client.list(query.with("limit", 10_000).text(), "overdelivery")
+                                .toList());
+            }
             output.report(invoice, _ -> {
                 output.line("%s", Wording.invoice(invoice, Wording.currencyDigits(client)));
                 invoice.get("lines").forEach(line -> output.line("  %s", Wording.line(line)));
                 invoice.path("credits").forEach(credit -> output.line("  %s", Wording.credit(credit)));
+                invoice.path("overdelivery").forEach(line -> output.line("  %s", Wording.overdelivery(line)));
                 new AfterSeal(period, advertiser, null, output).append(client);
             });
         }
@@ -174,14 +181,18 @@ public final class InvoiceCommand {
             @Option(names = "--lines", description = "A row for each line, instead of each invoice.") boolean lines,
             @Option(names = "--credits", description = "A row for each credit or charge, instead of each invoice.")
                     boolean credits,
+            @Option(
+                            names = "--overdelivery",
+                            description = "A row for each campaign's day with overdelivery, instead of each invoice.")
+                    boolean overdelivery,
             @Option(names = "--to", paramLabel = "FILE", description = TO) @Nullable Path file,
             @Mixin ClusterOptions cluster,
             @Mixin Output output)
             throws IOException {
-        if (lines && credits) {
-            throw new IllegalArgumentException("give either --lines or --credits");
+        if (Stream.of(lines, credits, overdelivery).filter(given -> given).count() > 1) {
+            throw new IllegalArgumentException("give either --lines or --credits or --overdelivery");
         }
-        String name = (lines ? "lines." : credits ? "credits." : "invoices.")
+        String name = (lines ? "lines." : credits ? "credits." : overdelivery ? "overdelivery." : "invoices.")
                 + format.name().toLowerCase(Locale.ROOT);
         try (ClickLedgerClient client = Downloads.open(cluster)) {
             Downloads.save(

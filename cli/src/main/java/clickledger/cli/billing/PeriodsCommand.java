@@ -119,7 +119,10 @@ public final class PeriodsCommand implements Callable<Integer> {
                         .valueStream()
                         .map(JsonNode::asString)
                         .collect(Collectors.joining("; ", "not sealed yet: ", ""));
-            default -> "";
+            default ->
+                period.has("overdelivery_micros")
+                        ? "less overdelivery of " + Wording.money(period, "overdelivery_micros")
+                        : "";
         };
     }
 

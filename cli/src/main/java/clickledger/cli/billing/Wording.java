@@ -98,8 +98,34 @@ public final class Wording {
 
     private static String bill(JsonNode sums, boolean hasCredits, int currencyDigits) {
         BigDecimal due = new BigDecimal(sums.get("amount_due").bigIntegerValue(), currencyDigits);
-        return figures(sums) + (hasCredits ? ", less credits of " + money(sums, "credits_micros") : "") + "; due "
-                + Money.format(due) + " " + text(sums, "currency");
+        return figures(sums) + (hasCredits ? ", less credits of " + money(sums, "credits_micros") : "")
+                + (sums.has("overdelivery_micros")
+                        ? ", less overdelivery of " + money(sums, "overdelivery_micros")
+                        : "")
+                + "; due " + Money.format(due) + " " + text(sums, "currency");
+    }
+
+    static String overdelivery(JsonNode line) {
+        return "overdelivery of campaign %s on %s: bill %s"
+                .formatted(
+                        text(line, "campaign_id"),
+                        text(line, "day"),
+                        signedMoney(
+                                line.required("amount_micros").bigIntegerValue().negate()));
+    }
+
+    static String campaignDay(JsonNode day) {
+        return "the day now costs %s and bills %s; daily limit %s; lifetime limit %s, of which earlier days bill %s"
+                .formatted(
+                        money(day, "cost_micros"),
+                        money(day, "billed_micros"),
+                        limit(day, "daily_micros"),
+                        limit(day, "lifetime_micros"),
+                        money(day, "earlier_micros"));
+    }
+
+    public static String limit(JsonNode parent, String field) {
+        return parent.hasNonNull(field) ? money(parent, field) : "unlimited";
     }
 
     static String line(JsonNode line) {
@@ -131,7 +157,7 @@ public final class Wording {
                 + optional("; public reason: ", verdict, "public_reason");
     }
 
-    private static String optional(String lead, JsonNode parent, String field) {
+    public static String optional(String lead, JsonNode parent, String field) {
         return parent.hasNonNull(field) ? lead + text(parent, field) : "";
     }
 }

@@ -341,6 +341,6 @@ final class CsvRows implements RowSource {
             text = value;
         }
         boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));
-        return absent && !field.equals(WantedFields.ACTION) ? null : new Cell(text, Cell.Form.PLAIN);
+        return absent && !WantedFields.MAY_BE_EMPTY.contains(field) ? null : new Cell(text, Cell.Form.PLAIN);
     }
 }

@@ -145,7 +145,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 return;
             }
             Cell cell = property.value;
-            if (field.equals(WantedFields.ACTION)) {
+            if (WantedFields.MAY_BE_EMPTY.contains(field)) {
                 cells.put(field, cell == null ? new Cell("", Cell.Form.STRING) : cell);
             } else if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
                 // Only a source can be empty, and rules tell that from none.

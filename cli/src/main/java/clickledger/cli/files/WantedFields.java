@@ -5,6 +5,7 @@ import clickledger.server.ingest.CostCurrency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class WantedFields {
 
     /** A file that has this field marks its rows with it, so a row that leaves it empty is told apart from one of any other file. */
     static final String ACTION = "action";
+
+    /** The fields of which an empty value says something, and so differs from none. */
+    static final Set<String> MAY_BE_EMPTY = Set.of(ACTION, "daily_micros", "lifetime_micros");
 
     final IdColumn id;
 

@@ -38,7 +38,8 @@ public final class TokenCommand {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "ingest, advertiser, fraud, finance, credits, spend, backup or operator.")
+                            description =
+                                    "ingest, advertiser, fraud, finance, credits, budgets, spend, backup or operator.")
                     Role role,
             @Option(names = "--advertiser", paramLabel = "ID", description = "For the role advertiser: whose data.")
                     @Nullable

@@ -11,6 +11,7 @@ import clickledger.core.clicks.ResendStories.Row;
 import clickledger.core.clicks.Stored;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.credits.CreditRequests.Outcomes;
+import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.OrphanScanner;
@@ -136,6 +137,13 @@ final class Resending {
                 resent = resent.plus(
                         new Resent(credits.count() - outcomes.notAccepted().size(), 0, 0, 0));
                 outcomes.notAccepted().forEach(credit -> resent = resent.plus(outcome(credit)));
+            } else if (request instanceof BudgetRequests.Store changes
+                    && answer instanceof BudgetRequests.Outcomes(List<BudgetRequests.NotAccepted> others, long _)) {
+                long known = others.stream()
+                        .filter(other -> other.conflict() == null)
+                        .count();
+                resent = resent.plus(
+                        new Resent(changes.unpack().size() - others.size(), known, 0, others.size() - known));
             } else {
                 resent = resent.plus(new Resent(1, 0, 0, 0));
             }

@@ -172,7 +172,7 @@ final class ShardQuarantine {
     void resend(long memoryBytes) {
         if (!isResending()) {
             resent = Resent.NONE;
-            resending = withCases(all -> shard.equals(ShardId.CONTROL)
+            resending = withCases(all -> shard.kind() != ShardId.Kind.CLICK
                     ? forEach(all, each -> resend(List.of(each), memoryBytes))
                     : resend(all, memoryBytes));
         }
@@ -235,9 +235,11 @@ final class ShardQuarantine {
                 shard,
                 "the shard had gone on without writes that it had confirmed, so this node has set aside up to "
                         + missing.rows()
-                        + (shard.equals(ShardId.CONTROL)
-                                ? " credits, rules and revocations"
-                                : " attempts and verdicts"));
+                        + switch (shard.kind()) {
+                            case CONTROL -> " credits, rules and revocations";
+                            case LEDGER -> " budget changes";
+                            case CLICK -> " attempts and verdicts";
+                        });
         return setAside(each);
     }
 
@@ -359,9 +361,11 @@ final class ShardQuarantine {
         long rejected = sent.leftOut() - sending.doubtful().count();
         if (rejected > 0) {
             rest.add(rejected
-                    + (shard.equals(ShardId.CONTROL)
-                            ? " credits have ids that other credits have taken"
-                            : " verdicts were a rule's voids or were rejected"));
+                    + switch (shard.kind()) {
+                        case CONTROL -> " credits have ids that other credits have taken";
+                        case LEDGER -> " budget changes conflict with others of their version or zone";
+                        case CLICK -> " verdicts were a rule's voids or were rejected";
+                    });
         }
         if (missing.history().hasDamage()) {
             rest.add("a part of the log fails its checksums");

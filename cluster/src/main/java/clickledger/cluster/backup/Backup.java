@@ -289,8 +289,8 @@ public final class Backup {
             try (LeasedCheckpoints leases = new LeasedCheckpoints(source)) {
                 long askedAtMs;
                 try {
-                    problem = takeAll(ShardId.Kind.LEDGER, taken, leases);
                     askedAtMs = spec.manualClock() ? 0 : source.earliestNowMs();
+                    problem = takeAll(ShardId.Kind.LEDGER, taken, leases);
                     problem = problem.or(() -> takeAll(ShardId.Kind.CLICK, taken, leases));
                 } finally {
                     source.hold(Duration.ZERO);

@@ -8,13 +8,19 @@ import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Format;
+import clickledger.core.io.Since;
+import clickledger.core.ledger.budgets.SavedChanges;
+import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexes of the checkpoints, in the snapshot's order
  * @param stored by each click shard. An idle shard's log grows too, so its length alone shows little
+ * @param budgets the last budget change of each ledger shard that has any, in hex and by the shard's name; null if none has
  */
 @Format(value = "backup.history", since = 2)
 record History(
@@ -31,7 +38,8 @@ record History(
         @Nullable LastSeal seal,
         List<Long> indexes,
         ByShard<Stored> stored,
-        ControlSnapshot.Extent control) {
+        ControlSnapshot.Extent control,
+        @Since(5) @Nullable Map<String, String> budgets) {
     /** Its hash covers all the seals before it. */
     record LastSeal(int period, String hash) {}
 
@@ -77,6 +85,13 @@ record History(
     }
 
     static History of(Snapshot snapshot) {
+        Map<String, String> budgets = new TreeMap<>();
+        for (ShardId ledger : snapshot.shardMap().ledgerShards()) {
+            SavedChanges changes = LedgerReplica.budgetChanges(snapshot.of(ledger));
+            if (changes != null) {
+                budgets.put(ledger.toString(), HexFormat.of().formatHex(changes.last()));
+            }
+        }
         return new History(
                 snapshot.spec().clusterId(),
                 ControlSnapshot.lastSeal(snapshot.of(ShardId.CONTROL))
@@ -84,7 +99,8 @@ record History(
                         .orElse(null),
                 snapshot.checkpoints().stream().map(Checkpoint::index).toList(),
                 ByShard.of(snapshot.shardMap().clickShards(), shard -> Stored.of(snapshot.of(shard))),
-                ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)));
+                ControlSnapshot.Extent.of(snapshot.of(ShardId.CONTROL)),
+                budgets.isEmpty() ? null : budgets);
     }
 
     /** Both must be of one folder. */
@@ -126,14 +142,22 @@ record History(
 
     private Optional<String> missing(
             BackupSource source, ShardId shard, Function<ShardId, Checkpoint> takeCheckpoint, ShardBackup files) {
-        boolean isControl = shard.equals(ShardId.CONTROL);
-        if (!isControl
-                && (shard.kind() != ShardId.Kind.CLICK || stored.get(shard).rows() == 0)) {
+        String lastChange = budgets == null ? null : budgets.get(shard.toString());
+        Function<Checkpoint, Optional<String>> lack;
+        if (shard.equals(ShardId.CONTROL)) {
+            lack = checkpoint -> control.lackedBy(checkpoint, files::borrow);
+        } else if (lastChange != null) {
+            lack = checkpoint -> {
+                SavedChanges changes = LedgerReplica.budgetChanges(checkpoint);
+                return changes != null && changes.has(HexFormat.of().parseHex(lastChange), files::borrow)
+                        ? Optional.empty()
+                        : Optional.of(shard + " lacks a budget change");
+            };
+        } else if (shard.kind() == ShardId.Kind.CLICK && stored.get(shard).rows() > 0) {
+            lack = checkpoint -> stored.get(shard).lackedBy(shard, checkpoint, files);
+        } else {
             return Optional.empty();
         }
-        Function<Checkpoint, Optional<String>> lack = checkpoint -> isControl
-                ? control.lackedBy(checkpoint, files::borrow)
-                : stored.get(shard).lackedBy(shard, checkpoint, files);
         boolean shown = source.nodes(shard).stream()
                 .flatMap(node -> source.checkpoint(shard, node).stream())
                 .anyMatch(own -> lack.apply(own).isEmpty());

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checkpoints in the order of {@link ShardMap#allShards}
  * @param leaptMs the sum of all forward leaps of the cluster time, once the checkpoints had been taken
- * @param askedAtMs the earliest time on any clock when the click shards were asked for theirs; 0 if it was not noted
+ * @param askedAtMs the earliest time on any clock when the ledger and click shards were asked for theirs; 0 if it was not noted
  * @param numbers for each file that each checkpoint lists, the number that its name in the backup ends with, or 0. Null if all are 0
  */
 @Format("backup.snapshot")
@@ -67,7 +67,7 @@ public record Snapshot(
         return checkpoints.get(shardMap().allShards().indexOf(shard));
     }
 
-    /** Every attempt, verdict, rule, token and seal from before this time is in the snapshot. Some later ones may be. */
+    /** Every attempt, verdict, rule, token, budget change and seal from before this time is in the snapshot. Some later ones may be. */
     public long completeThroughMs() {
         return askedAtMs == 0 ? stampMs() : Math.min(stampMs(), askedAtMs);
     }

@@ -1,9 +1,8 @@
 package clickledger.core.credits;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
+import clickledger.core.io.Texts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -91,14 +90,14 @@ public record Credit(
     }
 
     void write(ByteWriter rows) {
-        writeText(rows, id);
+        Texts.write(rows, id);
         rows.writeUnsigned(advertiserId);
         rows.writeSigned(amountMicros);
         rows.writeByte(KINDS.indexOf(kind));
-        writeText(rows, reason);
+        Texts.write(rows, reason);
         rows.writeByte((publicReason == null ? 0 : 1) | (adId == null ? 0 : 2) | (servicePeriod == null ? 0 : 4));
         if (publicReason != null) {
-            writeText(rows, publicReason);
+            Texts.write(rows, publicReason);
         }
         if (adId != null) {
             rows.writeUnsigned(adId);
@@ -109,11 +108,11 @@ public record Credit(
     }
 
     static Credit read(ByteReader rows) {
-        String id = readText(rows);
+        String id = Texts.read(rows);
         long advertiserId = rows.readUnsigned();
         long amountMicros = rows.readSigned();
         Kind kind = KINDS.get(rows.readByte());
-        String reason = readText(rows);
+        String reason = Texts.read(rows);
         int present = rows.readByte();
         return new Credit(
                 id,
@@ -121,18 +120,8 @@ public record Credit(
                 amountMicros,
                 kind,
                 reason,
-                (present & 1) == 0 ? null : readText(rows),
+                (present & 1) == 0 ? null : Texts.read(rows),
                 (present & 2) == 0 ? null : rows.readUnsigned(),
                 (present & 4) == 0 ? null : (int) rows.readSigned());
-    }
-
-    static void writeText(ByteWriter rows, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        rows.writeUnsigned(bytes.length);
-        rows.write(bytes, 0, bytes.length);
-    }
-
-    static String readText(ByteReader rows) {
-        return new String(rows.readBytes((int) rows.readUnsigned()), UTF_8);
     }
 }

@@ -2,6 +2,7 @@ package clickledger.core.credits;
 
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
+import clickledger.core.io.Texts;
 import clickledger.core.model.BillingCalendar;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,7 @@ public record CreditEntry(long number, long stampMs, String author, Credit credi
     static List<CreditEntry> unpack(byte[] packed) {
         List<CreditEntry> entries = new ArrayList<>();
         for (ByteReader rows = new ByteReader(packed); rows.hasMore(); ) {
-            entries.add(
-                    new CreditEntry(rows.readUnsigned(), rows.readSigned(), Credit.readText(rows), Credit.read(rows)));
+            entries.add(new CreditEntry(rows.readUnsigned(), rows.readSigned(), Texts.read(rows), Credit.read(rows)));
         }
         return entries;
     }
@@ -35,7 +35,7 @@ public record CreditEntry(long number, long stampMs, String author, Credit credi
     void write(ByteWriter rows) {
         rows.writeUnsigned(number);
         rows.writeSigned(stampMs);
-        Credit.writeText(rows, author);
+        Texts.write(rows, author);
         credit.write(rows);
     }
 }

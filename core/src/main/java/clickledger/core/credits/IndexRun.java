@@ -1,5 +1,6 @@
 package clickledger.core.credits;
 
+import clickledger.core.io.Bisection;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;

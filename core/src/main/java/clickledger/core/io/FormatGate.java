@@ -5,6 +5,9 @@ package clickledger.core.io;
  * a request or choose an encoding. It never chooses older rules.
  */
 public enum FormatGate {
+    /** Ledger shards take budget changes, and answer about campaigns. Until then those requests are refused. */
+    BUDGETS(5),
+
     /** A rule's preview tells what the clicks that are void already had cost. Until then that is null. */
     COST_OF_VOID_CLICKS(5),
 

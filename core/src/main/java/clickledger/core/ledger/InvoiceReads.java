@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class InvoiceReads {
     private InvoiceReads() {}
 
-    /** Fails with {@code NOT_FOUND} if the advertiser has neither lines nor credits. The page is of its lines. */
+    /** Fails with {@code NOT_FOUND} if the advertiser has no lines, credits or overdelivery. The page is of its lines. */
     @Format("invoices.read-invoice")
     public record ReadInvoice(int period, long firstNumber, long advertiserId, Page page)
             implements Request<InvoiceWithLines> {}
@@ -98,6 +98,7 @@ public final class InvoiceReads {
      * @param roundingMicros what rounding added
      * @param priorMicros the sum of the advertiser's earlier invoices, before rounding
      * @param credits null if it has none
+     * @param overdelivery likewise
      */
     public record Invoice(
             long number,
@@ -107,15 +108,27 @@ public final class InvoiceReads {
             BigInteger amountDue,
             BigInteger roundingMicros,
             BigInteger priorMicros,
-            @Since(3) @Nullable CreditSum credits) {
+            @Since(3) @Nullable CreditSum credits,
+            @Since(5) @Nullable CreditSum overdelivery) {
         /** Stands before the credits of a packed invoice that has any. No invoice has this number. */
         private static final long HAS_CREDITS = -1;
+
+        /** The same for its overdelivery, which comes first. */
+        private static final long HAS_OVERDELIVERY = -2;
+
+        public CreditSum overdeliverySum() {
+            return Objects.requireNonNullElse(overdelivery, CreditSum.ZERO);
+        }
 
         public CreditSum creditSum() {
             return Objects.requireNonNullElse(credits, CreditSum.ZERO);
         }
 
         void write(ByteWriter rows) {
+            if (overdelivery != null) {
+                rows.writeSigned(HAS_OVERDELIVERY);
+                overdelivery.write(rows);
+            }
             if (credits != null) {
                 rows.writeSigned(HAS_CREDITS);
                 credits.write(rows);
@@ -131,6 +144,8 @@ public final class InvoiceReads {
 
         static Invoice read(ByteReader rows) {
             long first = rows.readSigned();
+            CreditSum overdelivery = first == HAS_OVERDELIVERY ? CreditSum.read(rows) : null;
+            first = overdelivery == null ? first : rows.readSigned();
             CreditSum credits = first == HAS_CREDITS ? CreditSum.read(rows) : null;
             return new Invoice(
                     credits == null ? first : rows.readSigned(),
@@ -140,7 +155,8 @@ public final class InvoiceReads {
                     PackedPage.readMoney(rows),
                     PackedPage.readMoney(rows),
                     PackedPage.readMoney(rows),
-                    credits);
+                    credits,
+                    overdelivery);
         }
     }
 

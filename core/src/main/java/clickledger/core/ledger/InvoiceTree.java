@@ -76,6 +76,15 @@ public final class InvoiceTree {
         endLine();
     }
 
+    /** After the invoice's other lines. */
+    public void add(Overdelivery line) {
+        text.append("overdelivery");
+        field(line.campaignId());
+        text.append(',').append(periodNames.computeIfAbsent(line.day(), BillingCalendar::name));
+        field(line.micros());
+        endLine();
+    }
+
     /** In hex. Nothing may be added afterwards. */
     public String root() {
         endLeaf();

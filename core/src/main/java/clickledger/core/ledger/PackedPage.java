@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watermarkMs 0 if the list has none
  */
-record PackedPage(long watermarkMs, byte[] rows, @Nullable String nextCursor, boolean caughtUp) {
+public record PackedPage(
+        long watermarkMs, byte[] rows, @Nullable String nextCursor, boolean caughtUp) {
     private static final int USUAL_ROW_BYTES = 24;
 
     static <T> byte[] pack(List<T> items, BiConsumer<T, ByteWriter> writer) {
@@ -43,7 +44,7 @@ record PackedPage(long watermarkMs, byte[] rows, @Nullable String nextCursor, bo
     }
 
     /** The length in bytes and then those, or 0 and a sum that fits 64 bits. */
-    static void writeMoney(ByteWriter rows, BigInteger money) {
+    public static void writeMoney(ByteWriter rows, BigInteger money) {
         if (money.bitLength() < Long.SIZE) {
             rows.writeByte(0);
             rows.writeSigned(money.longValue());
@@ -54,7 +55,7 @@ record PackedPage(long watermarkMs, byte[] rows, @Nullable String nextCursor, bo
         }
     }
 
-    static BigInteger readMoney(ByteReader rows) {
+    public static BigInteger readMoney(ByteReader rows) {
         int length = rows.readByte();
         if (length == 0) {
             return BigInteger.valueOf(rows.readSigned());

@@ -136,6 +136,7 @@ public final class Sealing {
      * @param priorPeriod the part of {@code total} that is on prior-period lines
      * @param adjusted the part of {@code total} that is in {@code recount} entries
      * @param credits those on its invoices, which are no part of {@code total}; null if there are none
+     * @param budgets null until the shard's first budget change
      */
     @Format("ledger.closed-period")
     public record ClosedPeriod(
@@ -147,7 +148,8 @@ public final class Sealing {
             Amounts priorPeriod,
             Amounts adjusted,
             long invoices,
-            @Since(3) CreditPostings.@Nullable Total credits) {
+            @Since(3) CreditPostings.@Nullable Total credits,
+            @Since(5) @Nullable BudgetClose budgets) {
         public ClosedPeriod(
                 int period,
                 String chainHead,
@@ -157,7 +159,7 @@ public final class Sealing {
                 Amounts priorPeriod,
                 Amounts adjusted,
                 long invoices) {
-            this(period, chainHead, entries, adjustments, total, priorPeriod, adjusted, invoices, null);
+            this(period, chainHead, entries, adjustments, total, priorPeriod, adjusted, invoices, null, null);
         }
     }
 

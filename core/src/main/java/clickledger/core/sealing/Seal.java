@@ -4,6 +4,7 @@ import clickledger.core.backup.Gap;
 import clickledger.core.clicks.archive.CarriedFile;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
+import clickledger.core.ledger.BudgetClose;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.Ancestry;
@@ -63,6 +64,16 @@ public record Seal(
 
     public CreditSum creditSum() {
         return credits == null ? CreditSum.ZERO : credits.sum();
+    }
+
+    /** Whether a ledger shard has had a budget change before its cut. */
+    public boolean hasBudgets() {
+        return ledgers.values().stream().anyMatch(close -> close.budgets() != null);
+    }
+
+    /** The lines for cost beyond campaigns' limits. They are no part of its cost. */
+    public CreditSum overdelivery() {
+        return ledgers.values().stream().map(LedgerClose::overdelivery).reduce(CreditSum.ZERO, CreditSum::plus);
     }
 
     /** Whether it has the hashes of the invoices and of the evidence. */
@@ -129,5 +140,21 @@ public record Seal(
             long invoices,
             long firstInvoiceNumber,
             @Since(1) @Nullable String invoicesRoot,
-            @Since(1) @Nullable String evidenceHash) {}
+            @Since(1) @Nullable String evidenceHash,
+            @Since(5) @Nullable BudgetClose budgets) {
+        public LedgerClose(
+                String chainHead,
+                long clicks,
+                BigInteger costMicros,
+                long invoices,
+                long firstInvoiceNumber,
+                @Nullable String invoicesRoot,
+                @Nullable String evidenceHash) {
+            this(chainHead, clicks, costMicros, invoices, firstInvoiceNumber, invoicesRoot, evidenceHash, null);
+        }
+
+        public CreditSum overdelivery() {
+            return budgets == null ? CreditSum.ZERO : budgets.overdelivery().sum();
+        }
+    }
 }

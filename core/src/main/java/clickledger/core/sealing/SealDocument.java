@@ -80,6 +80,13 @@ public final class SealDocument {
             if (seal.commitsToTables()) {
                 shard.put("invoices_root", close.invoicesRoot()).put("evidence_sha256", close.evidenceHash());
             }
+            if (close.budgets() != null) {
+                ObjectNode hashes = shard.putObject("budgets")
+                        .put("changes", close.budgets().changes())
+                        .put("overdelivery_micros", close.overdelivery().micros())
+                        .putObject("sha256");
+                close.budgets().sha256().forEach(hashes::put);
+            }
         }
         if (seal.credits() != null) {
             document.putObject("credits")
@@ -88,12 +95,18 @@ public final class SealDocument {
                     .put("amount_micros", seal.credits().sum().micros())
                     .put("sha256", seal.credits().sha256());
         }
+        if (seal.hasBudgets()) {
+            document.put("overdelivery_micros", seal.overdelivery().micros());
+        }
         document.put("previous_seal_hash", seal.previousHash());
         return (document + "\n").getBytes(UTF_8);
     }
 
     /** The oldest that can hold it, so that an older verifier refuses only what it can't check. */
     private static int formatOf(Seal seal) {
+        if (seal.hasBudgets()) {
+            return 4;
+        }
         if (seal.credits() != null
                 || !seal.births().isEmpty()
                 || seal.archives().values().stream().anyMatch(cut -> cut.sources() != null)) {

@@ -80,7 +80,8 @@ public final class Seals {
                 closed.invoices(),
                 firstNumber,
                 hashed.invoicesRoot(),
-                hashed.evidenceHash());
+                hashed.evidenceHash(),
+                closed.budgets());
     }
 
     private static Reconciliation reconcile(List<Result> recounts, List<ClosedPeriod> closes) {

@@ -21,6 +21,10 @@ public enum Role {
     /** Takes backups, and so reads all stored data. It changes nothing. */
     @Since(3)
     BACKUP,
+    /** Sets campaigns' limits and ads' campaigns, and reads them and what is left of them. */
+    @Since(5)
+    BUDGETS,
+
     /** May do everything, since it can create any token. */
     OPERATOR
 }

@@ -46,10 +46,14 @@ final class CreditCheck {
         check.compareWithSeal();
     }
 
-    /** SQL for the sum of each advertiser that has credits, as {@code credits_micros}. */
-    static String sums(Export export) {
-        return "(SELECT advertiser_id, sum(amount_micros)::DECIMAL(38,0) AS credits_micros FROM " + rows(export)
-                + " GROUP BY advertiser_id)";
+    /** SQL for what lowers the bill of each advertiser that has credits, or overdelivery in that shard, as {@code credits_micros}. */
+    static String sums(Export export, int shard) {
+        String overdelivery = export.seal().ledgerShards().get(shard).budgets() == null
+                ? ""
+                : " UNION ALL SELECT advertiser_id, overdelivery_micros FROM "
+                        + export.table(shard, Table.CAMPAIGN_DAYS) + " WHERE overdelivery_micros <> 0";
+        return "(SELECT advertiser_id, sum(amount_micros)::DECIMAL(38,0) AS credits_micros FROM (SELECT advertiser_id, amount_micros FROM "
+                + rows(export) + overdelivery + ") GROUP BY advertiser_id)";
     }
 
     /** The numbers run on from one period to the next. */

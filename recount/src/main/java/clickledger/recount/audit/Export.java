@@ -155,6 +155,9 @@ final class Export {
             for (Table table : Table.ofLedgerShards()) {
                 action.accept(table, shard);
             }
+            for (Table table : Table.ofBudgets(seal.ledgerShards().get(shard))) {
+                action.accept(table, shard);
+            }
         }
         if (seal.credits() != null) {
             action.accept(Table.CREDITS, 0);

@@ -7,7 +7,7 @@ import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 
-/** Checks one ledger shard's invoices: that they sum their lines and credits, and their numbers, their rounding and their total. */
+/** Checks one ledger shard's invoices: that they sum their lines, credits and overdelivery, and their numbers, their rounding and their total. */
 final class InvoiceCheck {
     private static final int MICRO_DIGITS = 6;
 
@@ -28,7 +28,7 @@ final class InvoiceCheck {
     void run(Database database) {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
-        database.set("credits", CreditCheck.sums(export));
+        database.set("credits", CreditCheck.sums(export, shard));
         hasSeries = ShapeCheck.columns(database, "${invoices}").size()
                 == Table.INVOICES.columns().size();
         checkLines(database);
@@ -69,7 +69,7 @@ final class InvoiceCheck {
     /** An advertiser who has an invoice in both periods carries the earlier one's total into the later one. */
     static void checkCarriedOver(Export earlier, Export later, int shard, Database database) {
         database.set("earlier", earlier.table(shard, Table.INVOICES));
-        database.set("credits", CreditCheck.sums(earlier));
+        database.set("credits", CreditCheck.sums(earlier, shard));
         database.set("later", later.table(shard, Table.INVOICES));
         database.query("""
                 SELECT advertiser_id FROM ${earlier} e JOIN ${later} l USING (advertiser_id)
@@ -84,7 +84,7 @@ final class InvoiceCheck {
         boolean isOwn = new ShardShare(shard, export.seal().ledgerShards().size())
                 .holdsAdvertiser(invoice.getLong("advertiser_id"));
         if (invoice.getBoolean("is_only_credited")) {
-            require(!isOwn, invoice, "is missing, though it has credits");
+            require(!isOwn, invoice, "is missing, though it has credits or overdelivery");
             return;
         }
         require(invoice.getBoolean("sums"), invoice, "is not the sum of its lines");

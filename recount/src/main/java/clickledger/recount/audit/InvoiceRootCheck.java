@@ -15,6 +15,8 @@ import java.util.List;
 final class InvoiceRootCheck {
     private static final byte LEAF = 0;
     private static final byte NODE = 1;
+    private static final String NO_DAYS =
+            "(SELECT 0 AS advertiser_id, 0 AS campaign_id, NULL::DATE AS day, 0 AS overdelivery_micros)";
 
     private final Export export;
     private final int shard;
@@ -33,15 +35,23 @@ final class InvoiceRootCheck {
     void run(Database database) {
         database.set("invoices", export.table(shard, Table.INVOICES));
         database.set("lines", export.table(shard, Table.LINES));
+        database.set(
+                "days",
+                export.seal().ledgerShards().get(shard).budgets() == null
+                        ? NO_DAYS
+                        : export.table(shard, Table.CAMPAIGN_DAYS));
         database.stream("""
                 SELECT ad_id IS NULL, text FROM (
-                    SELECT advertiser_id, NULL AS ad_id, NULL AS service_period, concat_ws(',', salt, series, number,
+                    SELECT advertiser_id, 0 AS part, NULL AS ad_id, NULL AS service_period, concat_ws(',', salt, series, number,
                         advertiser_id, clicks, voided, cost_micros, earlier_cost_micros, amount_due, rounding_micros) AS text
                     FROM ${invoices}
                     UNION ALL
-                    SELECT advertiser_id, ad_id, service_period, concat_ws(',', ad_id, service_period, clicks, voided, cost_micros)
-                    FROM ${lines})
-                ORDER BY advertiser_id, ad_id NULLS FIRST, service_period
+                    SELECT advertiser_id, 1, ad_id, service_period, concat_ws(',', ad_id, service_period, clicks, voided, cost_micros)
+                    FROM ${lines}
+                    UNION ALL
+                    SELECT advertiser_id, 2, campaign_id, day, concat_ws(',', 'overdelivery', campaign_id, day, overdelivery_micros)
+                    FROM ${days} WHERE overdelivery_micros <> 0)
+                ORDER BY advertiser_id, part, ad_id, service_period
                 """, this::add);
         endLeaf();
         while (roots.size() > 1) {

@@ -43,6 +43,7 @@ public record SealedPeriod(
         List<ClickShard> clickShards,
         List<LedgerShard> ledgerShards,
         @Nullable Credits credits,
+        @Nullable BigInteger overdeliveryMicros,
         String previousSealHash) {
 
     public record Recount(
@@ -99,9 +100,13 @@ public record SealedPeriod(
             long invoices,
             long firstInvoiceNumber,
             @Nullable String invoicesRoot,
-            @Nullable String evidenceSha256) {}
+            @Nullable String evidenceSha256,
+            @Nullable Budgets budgets) {}
 
-    private static final int FORMAT = 3;
+    /** A ledger shard has this from its first budget change on. {@code changes} counts those of all periods so far, and the hashes are by table. */
+    public record Budgets(long changes, BigInteger overdeliveryMicros, Map<String, String> sha256) {}
+
+    private static final int FORMAT = 4;
     private static final long DAY_MS = 86_400_000;
     private static final int SERIES_LENGTH = 8;
     private static final JsonMapper JSON = JsonMapper.builder()

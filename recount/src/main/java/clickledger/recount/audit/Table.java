@@ -18,7 +18,19 @@ public enum Table {
             + " cost_micros DECIMAL(38,0)"),
     /** An ad that a credit lacks is 0, and a text that it lacks is empty. */
     CREDITS("number BIGINT, stamp_ms BIGINT, advertiser_id BIGINT, amount_micros BIGINT, kind VARCHAR, ad_id BIGINT,"
-            + " service_period VARCHAR, credit_id VARCHAR, author VARCHAR, reason VARCHAR, public_reason VARCHAR");
+            + " service_period VARCHAR, credit_id VARCHAR, author VARCHAR, reason VARCHAR, public_reason VARCHAR"),
+    /** Here and below, a limit is -1 if there is none. */
+    CAMPAIGN_DAYS(
+            "advertiser_id BIGINT, campaign_id BIGINT, day DATE, start_ms BIGINT, end_ms BIGINT, daily_micros BIGINT,"
+                    + " lifetime_micros BIGINT, earlier_micros DECIMAL(38,0), cost_micros DECIMAL(38,0), billed_micros DECIMAL(38,0),"
+                    + " cost_before_micros DECIMAL(38,0), billed_before_micros DECIMAL(38,0), overdelivery_micros DECIMAL(38,0)"),
+    CAMPAIGN_TOTALS(
+            "advertiser_id BIGINT, campaign_id BIGINT, billed_before_micros DECIMAL(38,0), billed_micros DECIMAL(38,0)"),
+    CAMPAIGNS(
+            "advertiser_id BIGINT, campaign_id BIGINT, number BIGINT, version BIGINT, stamp_ms BIGINT, first_stamp_ms BIGINT,"
+                    + " zone VARCHAR, daily_micros BIGINT, lifetime_micros BIGINT"),
+    CAMPAIGN_ADS(
+            "advertiser_id BIGINT, ad_id BIGINT, number BIGINT, version BIGINT, stamp_ms BIGINT, campaign_id BIGINT");
 
     private final String definition;
 
@@ -28,6 +40,11 @@ public enum Table {
 
     public static List<Table> ofLedgerShards() {
         return List.of(ENTRIES, PUBLISHES, ADJUSTMENTS, INVOICES, LINES);
+    }
+
+    /** The further ones of a ledger shard, if it has budgets. */
+    public static List<Table> ofBudgets(SealedPeriod.LedgerShard shard) {
+        return shard.budgets() == null ? List.of() : List.of(CAMPAIGN_DAYS, CAMPAIGN_TOTALS, CAMPAIGNS, CAMPAIGN_ADS);
     }
 
     public String label() {

@@ -40,6 +40,7 @@ public final class Verifier {
             long adjustments,
             long credits,
             BigInteger creditsMicros,
+            BigInteger overdeliveryMicros,
             long carriedRows,
             long comparedRows,
             List<SealedPeriod.Gap> gaps) {}
@@ -76,7 +77,7 @@ public final class Verifier {
         List<Verified> verified = new ArrayList<>();
         KnownArchive known = new KnownArchive();
         List<Path> credits = new ArrayList<>();
-        addEvidence(evidence, folders.getFirst(), known, credits);
+        List<Export> unbroken = addEvidence(evidence, folders.getFirst(), known, credits);
         Export previous = null;
         for (Path folder : folders) {
             try (Scratch scratch = new Scratch(scratchParent)) {
@@ -85,6 +86,8 @@ public final class Verifier {
                 if (previous != null) {
                     checkFollows(previous, export, scratch);
                 }
+                checkBudgets(export, unbroken, scratch);
+                unbroken.add(export);
                 credits.addAll(CreditCheck.filesOf(export));
                 previous = export;
             } catch (BrokenArchiveException broken) {
@@ -100,12 +103,14 @@ public final class Verifier {
         return verified;
     }
 
-    /** Takes the exports from before the first that is to be verified. Where periods are neighbours, their seals must be too. */
-    private void addEvidence(List<Path> evidence, Path first, KnownArchive known, List<Path> credits)
+    /** Takes the exports from before the first that is to be verified. Where periods are neighbours, their seals must be too. Gives those that lead up to it with no gap, oldest first. */
+    private List<Export> addEvidence(List<Path> evidence, Path first, KnownArchive known, List<Path> credits)
             throws IOException {
+        List<Export> unbroken = new ArrayList<>();
         if (evidence.isEmpty()) {
-            return;
+            return unbroken;
         }
+        LocalDate firstPeriod = Export.sealOf(first).period();
         SealedPeriod later = Export.sealOf(first);
         NavigableMap<LocalDate, Path> byPeriod = new TreeMap<>();
         for (Path folder : evidence) {
@@ -121,11 +126,30 @@ public final class Verifier {
                 for (int shard = 0; shard < export.seal().clickShards().size(); shard++) {
                     known.add(export, shard, ExportedArchive.segments(export, shard, database));
                 }
+                if (export.seal().period().plusDays(unbroken.size() + 1L).equals(firstPeriod)) {
+                    for (int shard = 0; shard < export.seal().ledgerShards().size(); shard++) {
+                        BudgetCheck.checkHashes(export, shard, database);
+                    }
+                    unbroken.addFirst(export);
+                }
                 credits.addAll(CreditCheck.filesOf(export));
                 later = export.seal();
             } catch (BrokenArchiveException broken) {
                 throw broken.in(folder);
             }
+        }
+        return unbroken;
+    }
+
+    private void checkBudgets(Export export, List<Export> earlier, Scratch scratch) {
+        BudgetCheck.checkSum(export.seal());
+        if (export.seal().overdeliveryMicros() != null
+                || (!earlier.isEmpty() && earlier.getLast().seal().overdeliveryMicros() != null)) {
+            Checks checks = new Checks();
+            for (int shard = 0; shard < export.seal().ledgerShards().size(); shard++) {
+                checks.add(new BudgetCheck(export, shard, earlier)::run);
+            }
+            checks.run(limits, scratch);
         }
     }
 
@@ -154,6 +178,7 @@ public final class Verifier {
                 seal.recount().adjustments(),
                 seal.credits() == null ? 0 : seal.credits().count(),
                 seal.credits() == null ? BigInteger.ZERO : seal.credits().amountMicros(),
+                Objects.requireNonNullElse(seal.overdeliveryMicros(), BigInteger.ZERO),
                 seal.clickShards().stream()
                         .flatMap(shard -> shard.carriedFiles().stream())
                         .mapToLong(SealedPeriod.CarriedFile::rows)

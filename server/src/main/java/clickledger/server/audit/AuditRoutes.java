@@ -101,7 +101,7 @@ public final class AuditRoutes {
                         .to(PARQUET, this::file),
                 Route.get(
                                 "/v1/periods/{period}/ledger/{shard}/{table}",
-                                "One ledger shard's entries, publishes, adjustments, invoices or lines of a sealed period, or control-0's credits")
+                                "One ledger shard's entries, publishes, adjustments, invoices, lines or tables of campaigns of a sealed period, or control-0's credits")
                         .audited()
                         .allow(Role.FINANCE)
                         .paged()

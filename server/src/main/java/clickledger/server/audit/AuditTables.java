@@ -10,6 +10,8 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Publish;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing;
+import clickledger.core.ledger.budgets.BudgetRequests;
+import clickledger.core.ledger.budgets.BudgetStatement;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -40,6 +42,8 @@ record AuditTables(NodeServices node, Caller caller, Seal seal, ShardId shard, E
             case INVOICES -> invoices(page);
             case LINES -> lines(page);
             case CREDITS -> credits(page);
+            case CAMPAIGN_DAYS, CAMPAIGN_TOTALS, CAMPAIGNS, CAMPAIGN_ADS ->
+                budgets(BudgetStatement.Table.valueOf(table.name()), page);
         };
     }
 
@@ -131,6 +135,21 @@ record AuditTables(NodeServices node, Caller caller, Seal seal, ShardId shard, E
                                                 line.total().costMicros()))
                                         .toList(),
                                 answer.nextCursor()),
+                        formatting);
+    }
+
+    private CompletableFuture<Rows> budgets(BudgetStatement.Table table, Page page) {
+        if (seal.ledgers().get(shard).budgets() == null) {
+            return CompletableFuture.completedFuture(new Rows(List.of(), null));
+        }
+        return node.ask(shard, new BudgetRequests.ExportTable(seal.period(), table, page))
+                .thenApplyAsync(
+                        text -> new Rows(
+                                text.lines()
+                                        .lines()
+                                        .map(line -> List.of(line.split(",", -1)))
+                                        .toList(),
+                                text.nextCursor()),
                         formatting);
     }
 

@@ -68,6 +68,7 @@ public final class BillingRoutes {
             routes.add(export("invoices", format, (export, _) -> export.invoices()));
             routes.add(export("lines", format, (export, _) -> export.lines()));
             routes.add(export("credits", format, InvoiceExport::credits));
+            routes.add(export("overdelivery", format, (export, _) -> export.overdelivery()));
         }
         routes.add(Route.get(
                         "/v1/advertisers/{advertiser}/statements/{month}",

@@ -4,12 +4,14 @@ import clickledger.core.credits.CreditEntry;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Page;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.server.http.Caller;
+import clickledger.server.http.CampaignId;
 import clickledger.server.http.Csv;
 import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Download;
@@ -26,7 +28,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a sealed period's invoices, lines or credits, as one file. It holds nothing but sealed facts, so its bytes
+ * All of a sealed period's invoices, lines, credits or overdelivery, as one file. It holds nothing but sealed facts, so its bytes
  * are the same every time. The last row is a control total, which is written only if the rows add up to the seal.
  */
 public final class InvoiceExport {
@@ -45,7 +47,10 @@ public final class InvoiceExport {
             "amount",
             "rows",
             "series",
-            "credits_micros");
+            "credits_micros",
+            "overdelivery_micros");
+    private static final List<String> OVERDELIVERY_COLUMNS =
+            List.of("type", "period", "advertiser_id", "campaign_id", "day", "currency", "amount_micros", "rows");
     private static final List<String> LINE_COLUMNS = List.of(
             "type",
             "period",
@@ -83,6 +88,7 @@ public final class InvoiceExport {
     private BigInteger roundingMicros = BigInteger.ZERO;
     private BigInteger amountDue = BigInteger.ZERO;
     private CreditSum credited = CreditSum.ZERO;
+    private BigInteger overdeliveryMicros = BigInteger.ZERO;
     private long rows;
 
     enum Format {
@@ -104,9 +110,9 @@ public final class InvoiceExport {
     }
 
     Download invoices() {
-        // A period from before the first credit keeps the bytes that it had.
-        List<String> columns =
-                seal.credits() == null ? INVOICE_COLUMNS.subList(0, INVOICE_COLUMNS.size() - 1) : INVOICE_COLUMNS;
+        // A period from before the first credit or campaign keeps the bytes that it had.
+        List<String> columns = INVOICE_COLUMNS.subList(
+                0, INVOICE_COLUMNS.size() - (seal.hasBudgets() ? 0 : seal.credits() != null ? 1 : 2));
         Download download = start(columns);
         for (ShardId shard : node.shardMap().ledgerShards()) {
             long firstNumber = seal.ledgers().get(shard).firstInvoiceNumber();
@@ -134,7 +140,49 @@ public final class InvoiceExport {
                         amount(amountDue),
                         rows,
                         ClusterSpec.seriesOf(seal.clusterId()),
-                        sealedCredits(seal, credited))));
+                        sealedCredits(seal, credited),
+                        sealedOverdelivery())));
+    }
+
+    Download overdelivery() {
+        Download download = start(OVERDELIVERY_COLUMNS);
+        SealedInvoices.addOverdelivery(
+                download,
+                node,
+                seal,
+                lines -> render(
+                        OVERDELIVERY_COLUMNS, lines.stream().map(this::row).toList()));
+        return download.add(() -> render(
+                OVERDELIVERY_COLUMNS,
+                List.of(Arrays.<@Nullable Object>asList(
+                        "total", period, null, null, null, seal.currency(), sealedOverdelivery(), rows))));
+    }
+
+    private List<@Nullable Object> row(Overdelivery line) {
+        rows++;
+        overdeliveryMicros = overdeliveryMicros.add(line.micros());
+        return Arrays.asList(
+                "overdelivery",
+                period,
+                new Id(line.advertiserId()),
+                new CampaignId(line.campaignId()),
+                LocalDate.ofEpochDay(line.day()),
+                seal.currency(),
+                line.micros(),
+                null);
+    }
+
+    private BigInteger sealedOverdelivery() {
+        requireOverdelivery(List.of(seal), overdeliveryMicros);
+        return overdeliveryMicros;
+    }
+
+    static void requireOverdelivery(List<Seal> seals, BigInteger micros) {
+        if (!micros.equals(
+                seals.stream().map(seal -> seal.overdelivery().micros()).reduce(BigInteger.ZERO, BigInteger::add))) {
+            throw new IllegalStateException(
+                    "the overdelivery adds up to " + micros + " micros, which is not what was sealed");
+        }
     }
 
     Download lines() {
@@ -227,6 +275,7 @@ public final class InvoiceExport {
         roundingMicros = roundingMicros.add(invoice.roundingMicros());
         amountDue = amountDue.add(invoice.amountDue());
         credited = credited.plus(invoice.creditSum());
+        overdeliveryMicros = overdeliveryMicros.add(invoice.overdeliverySum().micros());
         return Arrays.asList(
                 "invoice",
                 period,
@@ -241,7 +290,8 @@ public final class InvoiceExport {
                 amount(invoice.amountDue()),
                 null,
                 ClusterSpec.seriesOf(seal.clusterId()),
-                invoice.creditSum().micros());
+                invoice.creditSum().micros(),
+                invoice.overdeliverySum().micros());
     }
 
     private List<@Nullable Object> row(InvoiceReads.Line line) {

@@ -11,6 +11,7 @@ import clickledger.core.ledger.InvoiceReads.PriorChange;
 import clickledger.core.ledger.InvoiceReads.PriorChangeList;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.sealing.Seal;
@@ -43,6 +44,7 @@ final class InvoicePrint {
     private Amounts ownDay = Amounts.ZERO;
     private boolean anyPriorChange;
     private boolean anyCredit;
+    private boolean anyOverdelivery;
 
     InvoicePrint(NodeServices node, Seal seal, Invoice invoice) {
         this.node = node;
@@ -72,6 +74,10 @@ final class InvoicePrint {
                                         node, caller, seal.period(), advertiserId, new Page(PAGE_ROWS, cursor)),
                         CreditPage::nextCursor,
                         this::credits)
+                .add(
+                        cursor -> SealedInvoices.overdelivery(node, invoice, new Page(PAGE_ROWS, cursor)),
+                        BudgetRequests.OverdeliveryLines::nextCursor,
+                        this::overdelivery)
                 .add(() -> render("invoice-totals", summary()))
                 .reply(CONTENT_TYPE)
                 .thenApply(reply ->
@@ -147,6 +153,30 @@ final class InvoicePrint {
                 "amount", micros(BigInteger.valueOf(-credit.amountMicros())));
     }
 
+    private byte[] overdelivery(BudgetRequests.OverdeliveryLines page) {
+        boolean first = !anyOverdelivery && !page.lines().isEmpty();
+        anyOverdelivery |= first;
+        return render(
+                "invoice-overdelivery",
+                Map.of(
+                        "first",
+                        first,
+                        "lines",
+                        page.lines().stream()
+                                .map(line -> Map.of(
+                                        "campaign",
+                                        Long.toString(line.campaignId()),
+                                        "day",
+                                        BillingCalendar.name(line.day()),
+                                        "reason",
+                                        line.micros().signum() > 0
+                                                ? "Cost beyond the budget"
+                                                : "Less is beyond the budget than was credited",
+                                        "amount",
+                                        micros(line.micros().negate())))
+                                .toList()));
+    }
+
     private static String inWords(Reason reason) {
         return switch (reason) {
             case ON_TIME, LATE -> "Clicks that arrived after that day was closed";
@@ -170,6 +200,9 @@ final class InvoicePrint {
         fields.put("earlierDays", micros(invoice.total().minus(ownDay).costMicros()));
         if (invoice.credits() != null) {
             fields.put("credits", micros(invoice.credits().micros().negate()));
+        }
+        if (invoice.overdelivery() != null) {
+            fields.put("overdelivery", micros(invoice.overdelivery().micros().negate()));
         }
         fields.put("rounding", micros(invoice.roundingMicros()));
         fields.put("dueLabel", invoice.amountDue().signum() < 0 ? "Amount credited" : "Amount due");

@@ -1,8 +1,11 @@
 package clickledger.server.billing;
 
 import clickledger.core.io.Cursors;
+import clickledger.core.io.Since;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Page;
+import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
@@ -10,11 +13,13 @@ import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
 import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
+import clickledger.server.http.CampaignId;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -29,7 +34,7 @@ public final class InvoiceRoutes {
     private final NodeServices node;
     private final SealCache seals;
 
-    /** An invoice without its lines. Its series and number name it together. {@code amountDue} is the cost less the credits, in the currency's minor unit. */
+    /** An invoice without its lines. Its series and number name it together. {@code amountDue} is the cost less the credits and the overdelivery, in the currency's minor unit. */
     public record Invoice(
             String series,
             long number,
@@ -41,6 +46,10 @@ public final class InvoiceRoutes {
             BigInteger costMicros,
             long creditCount,
             BigInteger creditsMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            BigInteger overdeliveryMicros,
+
             BigInteger amountDue,
             BigInteger roundingMicros) {
 
@@ -60,6 +69,9 @@ public final class InvoiceRoutes {
                     invoice.total().costMicros(),
                     invoice.creditSum().count(),
                     invoice.creditSum().micros(),
+                    invoice.overdelivery() == null
+                            ? null
+                            : invoice.overdelivery().micros(),
                     invoice.amountDue(),
                     invoice.roundingMicros());
         }
@@ -77,16 +89,31 @@ public final class InvoiceRoutes {
         }
     }
 
+    /** The cost beyond a campaign's limits on one of its days, less what earlier invoices have credited of it. It lowers the bill. */
+    record OverdeliveryLine(CampaignId campaignId, LocalDate day, BigInteger amountMicros) {
+        static OverdeliveryLine of(Overdelivery line) {
+            return new OverdeliveryLine(
+                    new CampaignId(line.campaignId()), LocalDate.ofEpochDay(line.day()), line.micros());
+        }
+    }
+
     /** {@code changesUrl} leads to what has changed in its day since, so that the invoice itself never changes. */
     record InvoiceWithLines(
             @JsonUnwrapped Invoice invoice,
             String changesUrl,
             List<Line> lines,
             List<CreditRoutes.CreditLine> credits,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<OverdeliveryLine> overdelivery,
+
             @Nullable String nextCursor) {}
 
-    /** An invoice's lines and its credits are paged side by side. Each part is null once its list has ended. */
-    record LinesAndCredits(@Nullable String lines, @Nullable String credits) {}
+    /** An invoice's lines, credits and overdelivery are paged side by side. Each part is null once its list has ended. */
+    record LinesAndCredits(
+            @Nullable String lines,
+            @Nullable String credits,
+            @Since(5) @Nullable String overdelivery) {}
 
     record Invoices(List<Invoice> invoices, @Nullable String nextCursor) {}
 
@@ -107,7 +134,7 @@ public final class InvoiceRoutes {
                         .json(Invoices.class, this::invoices),
                 Route.get(
                                 "/v1/periods/{period}/invoices/{advertiser}",
-                                "One invoice, with a page of its lines and of its credits")
+                                "One invoice, with a page of its lines, its credits and its overdelivery")
                         .allow(Role.ADVERTISER, Role.FINANCE)
                         .paged()
                         .rowsOfUpTo(CreditPage.ROW_BYTES)
@@ -118,10 +145,10 @@ public final class InvoiceRoutes {
         long advertiserId = call.id("advertiser");
 
         Page page = LedgerQueries.page(call);
-        // Where no credits are left, the cursor is the ledger shard's own.
+        // Where only lines are left, the cursor is the ledger shard's own.
         LinesAndCredits at = Optional.ofNullable(page.cursor())
                 .flatMap(text -> Cursors.decode(LinesAndCredits.class.getSimpleName(), text, LinesAndCredits.class))
-                .orElse(new LinesAndCredits(page.cursor(), null));
+                .orElse(new LinesAndCredits(page.cursor(), null, null));
         boolean isFirst = page.cursor() == null;
         boolean hasLines = isFirst || at.lines() != null;
         NodeServices reader = node.forCall(call);
@@ -145,20 +172,36 @@ public final class InvoiceRoutes {
                             InvoiceReads.InvoiceWithLines lines = hasLines
                                     ? found
                                     : new InvoiceReads.InvoiceWithLines(found.invoice(), List.of(), null);
-                            return credits.thenCompose(read ->
-                                    LedgerQueries.view(lines.lines(), () -> view(call.caller(), seal, lines, read)));
+                            CompletableFuture<BudgetRequests.OverdeliveryLines> overdelivery =
+                                    isFirst || at.overdelivery() != null
+                                            ? SealedInvoices.overdelivery(
+                                                    reader, found.invoice(), new Page(page.limit(), at.overdelivery()))
+                                            : CompletableFuture.completedFuture(BudgetRequests.OverdeliveryLines.NONE);
+                            return credits.thenCompose(read -> overdelivery.thenCompose(excess -> LedgerQueries.view(
+                                    lines.lines(), () -> view(call.caller(), seal, lines, read, excess))));
                         }));
     }
 
-    private InvoiceWithLines view(Caller caller, Seal seal, InvoiceReads.InvoiceWithLines found, CreditPage credits) {
+    private InvoiceWithLines view(
+            Caller caller,
+            Seal seal,
+            InvoiceReads.InvoiceWithLines found,
+            CreditPage credits,
+            BudgetRequests.OverdeliveryLines overdelivery) {
         return new InvoiceWithLines(
                 Invoice.of(found.invoice(), seal),
                 AfterSealRoute.pathOf(found.invoice().advertiserId(), seal.period()),
                 found.lines().stream().map(Line::of).toList(),
                 CreditRoutes.CreditLine.all(credits.entries(), node.spec().calendar(), caller),
-                credits.nextCursor() == null
+                found.invoice().overdelivery() == null
+                        ? null
+                        : overdelivery.lines().stream()
+                                .map(OverdeliveryLine::of)
+                                .toList(),
+                credits.nextCursor() == null && overdelivery.nextCursor() == null
                         ? found.nextCursor()
-                        : Cursors.encode(new LinesAndCredits(found.nextCursor(), credits.nextCursor())));
+                        : Cursors.encode(new LinesAndCredits(
+                                found.nextCursor(), credits.nextCursor(), overdelivery.nextCursor())));
     }
 
     private CompletableFuture<Invoices> invoices(Call call) {

@@ -1,7 +1,10 @@
 package clickledger.server.billing;
 
 import clickledger.server.billing.InvoiceRoutes.Invoice;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What some invoices bill together. Their amounts due add up with no further rounding. */
 record InvoiceSum(
@@ -10,8 +13,13 @@ record InvoiceSum(
         long voided,
         BigInteger costMicros,
         BigInteger creditsMicros,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger overdeliveryMicros,
         BigInteger amountDue) {
-    static final InvoiceSum ZERO = new InvoiceSum(0, 0, 0, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
+    static final InvoiceSum ZERO = new InvoiceSum(0, 0, 0, BigInteger.ZERO, BigInteger.ZERO, null, BigInteger.ZERO);
+
+    BigInteger overdeliveryOrZero() {
+        return Objects.requireNonNullElse(overdeliveryMicros, BigInteger.ZERO);
+    }
 
     static InvoiceSum of(Invoice invoice) {
         return new InvoiceSum(
@@ -20,6 +28,7 @@ record InvoiceSum(
                 invoice.voided(),
                 invoice.costMicros(),
                 invoice.creditsMicros(),
+                invoice.overdeliveryMicros(),
                 invoice.amountDue());
     }
 
@@ -30,6 +39,9 @@ record InvoiceSum(
                 voided + other.voided,
                 costMicros.add(other.costMicros),
                 creditsMicros.add(other.creditsMicros),
+                other.overdeliveryMicros == null
+                        ? overdeliveryMicros
+                        : overdeliveryOrZero().add(other.overdeliveryMicros),
                 amountDue.add(other.amountDue));
     }
 }

@@ -41,13 +41,21 @@ final class JournalExport {
             "voided",
             "cost_micros",
             "credits_micros",
-            "rows");
+            "rows",
+            "overdelivery_micros");
 
     private record CreditKey(@Nullable LocalDate servicePeriod, Credit.Kind kind) {}
 
     private final NodeServices node;
     private final Seal seal;
     private final BillingCalendar calendar;
+
+    /** A period from before the first campaign keeps the columns that it had. */
+    private final int width;
+
+    /** By the campaigns' own days. */
+    private final Map<Integer, BigInteger> overdelivery = new TreeMap<>();
+
     private final Map<Integer, Map<Reason, Sum>> days = new TreeMap<>();
     private final Map<CreditKey, CreditSum> credits =
             new TreeMap<>(Comparator.comparing((CreditKey key) -> String.valueOf(key.servicePeriod()))
@@ -56,11 +64,12 @@ final class JournalExport {
     JournalExport(NodeServices node, Seal seal) {
         this.node = node;
         this.seal = seal;
+        width = COLUMNS.size() - (seal.hasBudgets() ? 0 : 1);
         calendar = node.spec().calendar();
     }
 
     Download download(Caller caller) {
-        Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS)));
+        Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS.subList(0, width))));
         for (ShardId shard : node.shardMap().ledgerShards()) {
             download.add(
                     cursor -> node.ask(shard, new Sealing.ExportEntries(seal.period(), new Page(PAGE_ROWS, cursor))),
@@ -73,6 +82,10 @@ final class JournalExport {
                     CreditPage::nextCursor,
                     this::addCredits);
         }
+        SealedInvoices.addOverdelivery(download, node, seal, lines -> {
+            lines.forEach(line -> overdelivery.merge(line.day(), line.micros(), BigInteger::add));
+            return new byte[0];
+        });
         return download.add(this::rows);
     }
 
@@ -98,10 +111,14 @@ final class JournalExport {
 
     private byte[] rows() {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        days.forEach((day, reasons) -> reasons.forEach((reason, sum) ->
-                rows.add(row("clicks", LocalDate.ofEpochDay(day), reason, sum.amounts(), BigInteger.ZERO, null))));
-        credits.forEach(
-                (key, sum) -> rows.add(row("credits", key.servicePeriod, key.kind, Amounts.ZERO, sum.micros(), null)));
+        days.forEach((day, reasons) -> reasons.forEach((reason, sum) -> rows.add(row(
+                "clicks", LocalDate.ofEpochDay(day), reason, sum.amounts(), BigInteger.ZERO, BigInteger.ZERO, null))));
+        credits.forEach((key, sum) -> rows.add(
+                row("credits", key.servicePeriod, key.kind, Amounts.ZERO, sum.micros(), BigInteger.ZERO, null)));
+        overdelivery.forEach((day, micros) -> rows.add(
+                row("overdelivery", LocalDate.ofEpochDay(day), null, Amounts.ZERO, BigInteger.ZERO, micros, null)));
+        BigInteger excess = overdelivery.values().stream().reduce(BigInteger.ZERO, BigInteger::add);
+        InvoiceExport.requireOverdelivery(List.of(seal), excess);
         Amounts total = days.values().stream()
                 .flatMap(reasons -> reasons.values().stream())
                 .map(Sum::amounts)
@@ -109,7 +126,7 @@ final class JournalExport {
         InvoiceExport.requireSealed(List.of(seal), total.clicks(), total.costMicros());
         BigInteger credited =
                 InvoiceExport.sealedCredits(seal, credits.values().stream().reduce(CreditSum.ZERO, CreditSum::plus));
-        rows.add(row("total", null, null, total, credited, rows.size()));
+        rows.add(row("total", null, null, total, credited, excess, rows.size()));
         return Csv.rows(rows);
     }
 
@@ -119,17 +136,20 @@ final class JournalExport {
             @Nullable Enum<?> reason,
             Amounts sum,
             BigInteger creditsMicros,
+            BigInteger overdeliveryMicros,
             @Nullable Integer rowsAbove) {
-        return Arrays.asList(
-                type,
-                LocalDate.ofEpochDay(seal.period()),
-                servicePeriod,
-                reason,
-                seal.currency(),
-                sum.clicks(),
-                sum.voided(),
-                sum.costMicros(),
-                creditsMicros,
-                rowsAbove);
+        return Arrays.<@Nullable Object>asList(
+                        type,
+                        LocalDate.ofEpochDay(seal.period()),
+                        servicePeriod,
+                        reason,
+                        seal.currency(),
+                        sum.clicks(),
+                        sum.voided(),
+                        sum.costMicros(),
+                        creditsMicros,
+                        rowsAbove,
+                        overdeliveryMicros)
+                .subList(0, width);
     }
 }

@@ -41,6 +41,7 @@ public final class PeriodRoutes {
             @Nullable BigInteger costMicros,
             @Nullable Long creditCount,
             @Nullable BigInteger creditsMicros,
+            @Nullable BigInteger overdeliveryMicros,
             @Nullable Reconciliation recount,
             @Nullable String sealHash,
             @Nullable String previousSealHash) {}
@@ -93,6 +94,7 @@ public final class PeriodRoutes {
                 seal == null ? null : seal.costMicros(),
                 seal == null ? null : seal.creditSum().count(),
                 seal == null ? null : seal.creditSum().micros(),
+                seal == null || !seal.hasBudgets() ? null : seal.overdelivery().micros(),
                 seal == null ? null : seal.recount(),
                 seal == null ? null : seal.hash(),
                 seal == null ? null : seal.previousHash());

@@ -38,7 +38,8 @@ final class StatementExport {
             "credits_micros",
             "amount_due",
             "amount",
-            "rows");
+            "rows",
+            "overdelivery_micros");
 
     /** One day's invoices in one ledger shard, which have been read up to an advertiser. */
     private record Unread(
@@ -47,6 +48,10 @@ final class StatementExport {
     private final NodeServices node;
     private final SealedMonth month;
     private final List<Seal> seals;
+
+    /** A month from before the first campaign keeps the columns that it had. */
+    private final int width;
+
     private final NavigableMap<Long, InvoiceSum> unwritten = new TreeMap<>();
     private InvoiceSum total = InvoiceSum.ZERO;
     private long rows;
@@ -55,10 +60,11 @@ final class StatementExport {
         this.node = node;
         this.month = month;
         this.seals = seals;
+        width = COLUMNS.size() - (seals.stream().anyMatch(Seal::hasBudgets) ? 0 : 1);
     }
 
     Download download() {
-        Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS)));
+        Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS.subList(0, width))));
         for (ShardId shard : node.shardMap().ledgerShards()) {
             Queue<Unread> days = new PriorityQueue<>(Comparator.comparingLong(Unread::afterAdvertiserId));
             seals.stream()
@@ -73,6 +79,7 @@ final class StatementExport {
         }
         return download.add(() -> {
             InvoiceExport.requireSealed(seals, total.clicks(), total.costMicros());
+            InvoiceExport.requireOverdelivery(seals, total.overdeliveryOrZero());
             return Csv.rows(List.of(row("total", null, total, rows)));
         });
     }
@@ -106,20 +113,22 @@ final class StatementExport {
 
     private List<@Nullable Object> row(
             String type, @Nullable Id advertiserId, InvoiceSum sum, @Nullable Long rowsAbove) {
-        return Arrays.asList(
-                type,
-                month.name(),
-                month.sealedThrough(),
-                month.isFinal(),
-                advertiserId,
-                node.spec().currency(),
-                sum.invoiceCount(),
-                sum.clicks(),
-                sum.voided(),
-                sum.costMicros(),
-                sum.creditsMicros(),
-                sum.amountDue(),
-                new BigDecimal(sum.amountDue(), node.spec().currencyDigits()),
-                rowsAbove);
+        return Arrays.<@Nullable Object>asList(
+                        type,
+                        month.name(),
+                        month.sealedThrough(),
+                        month.isFinal(),
+                        advertiserId,
+                        node.spec().currency(),
+                        sum.invoiceCount(),
+                        sum.clicks(),
+                        sum.voided(),
+                        sum.costMicros(),
+                        sum.creditsMicros(),
+                        sum.amountDue(),
+                        new BigDecimal(sum.amountDue(), node.spec().currencyDigits()),
+                        rowsAbove,
+                        sum.overdeliveryOrZero())
+                .subList(0, width);
     }
 }

@@ -26,15 +26,26 @@ final class Schemas {
     private static final String SUM = "Sum";
     private static final Set<Class<?>> INTEGERS = Set.of(int.class, Integer.class, long.class, Long.class);
     private static final Map<Class<?>, Map<String, Object>> SIMPLE = Map.of(
-            String.class, typed("string"),
-            boolean.class, typed("boolean"),
-            Boolean.class, typed("boolean"),
-            double.class, object("type", "number", "format", "double"),
-            Double.class, object("type", "number", "format", "double"),
-            BigInteger.class, object("$ref", DEFINITIONS + SUM),
-            LocalDate.class, object("type", "string", "format", "date"),
-            Instant.class, object("type", "string", "format", "date-time"),
-            Id.class, object("type", "string", "pattern", "^[1-9][0-9]*$"));
+            String.class,
+            typed("string"),
+            boolean.class,
+            typed("boolean"),
+            Boolean.class,
+            typed("boolean"),
+            double.class,
+            object("type", "number", "format", "double"),
+            Double.class,
+            object("type", "number", "format", "double"),
+            BigInteger.class,
+            object("$ref", DEFINITIONS + SUM),
+            LocalDate.class,
+            object("type", "string", "format", "date"),
+            Instant.class,
+            object("type", "string", "format", "date-time"),
+            CampaignId.class,
+            object("type", "string", "pattern", "^(0|[1-9][0-9]*)$"),
+            Id.class,
+            object("type", "string", "pattern", "^[1-9][0-9]*$"));
     private static final Map<String, Object> EPOCH_MS_OR_ID = object("type", "integer", "format", "int64");
 
     private final Map<String, Object> definitions = new TreeMap<>();
@@ -84,7 +95,7 @@ final class Schemas {
         Class<?> plain = (Class<?>) type;
         Map<String, Object> simple = SIMPLE.get(plain);
         if (simple != null) {
-            boolean orNumber = inRequest && (plain == Id.class || plain == Instant.class);
+            boolean orNumber = inRequest && (plain == Id.class || plain == CampaignId.class || plain == Instant.class);
             return orNumber ? object("oneOf", List.of(simple, EPOCH_MS_OR_ID)) : simple;
         }
         if (INTEGERS.contains(plain)) {

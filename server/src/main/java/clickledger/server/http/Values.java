@@ -48,6 +48,14 @@ public final class Values {
         return Problem.invalid(field + " is missing");
     }
 
+    public static long unsigned(String field, String text, long most) {
+        long number = digits(text.toCharArray(), 0, text.length());
+        if (number < 0 || number > most) {
+            throw Problem.invalid(field + " " + quote(text) + " must be a whole number from 0 to " + most);
+        }
+        return number;
+    }
+
     public static boolean isId(long number) {
         return number > 0;
     }

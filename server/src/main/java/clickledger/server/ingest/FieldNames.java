@@ -16,6 +16,7 @@ final class FieldNames {
 
     private final String[] names;
     private final int required;
+    private final boolean areShort;
     private final PropertyNameMatcher matcher;
 
     /** For each name, in its quotes: its two words, and a mask for each. */
@@ -24,13 +25,14 @@ final class FieldNames {
     FieldNames(List<String> required, List<String> optional) {
         this.required = required.size();
         names = Stream.concat(required.stream(), optional.stream()).toArray(String[]::new);
+        areShort = Arrays.stream(names).allMatch(name -> name.length() + 2 <= 2 * Long.BYTES);
         matcher = BatchParser.JSON.constructNameMatcher(
                 Arrays.stream(names).map(Named::fromString).toList(), true);
         ByteBuffer words = ByteBuffer.allocate(4 * Long.BYTES * names.length).order(ByteOrder.LITTLE_ENDIAN);
         for (String name : names) {
             byte[] quoted = ('"' + name + '"').getBytes(US_ASCII);
             byte[] mask = new byte[2 * Long.BYTES];
-            Arrays.fill(mask, 0, quoted.length, (byte) -1);
+            Arrays.fill(mask, 0, Math.min(quoted.length, mask.length), (byte) -1);
             words.put(Arrays.copyOf(quoted, mask.length)).put(mask);
         }
         patterns = new long[4 * names.length];
@@ -51,6 +53,11 @@ final class FieldNames {
 
     PropertyNameMatcher matcher() {
         return matcher;
+    }
+
+    /** Whether {@link #find} sees the whole of each name. */
+    boolean areShort() {
+        return areShort;
     }
 
     int quotedLength(int field) {

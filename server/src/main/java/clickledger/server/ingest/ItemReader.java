@@ -142,6 +142,11 @@ abstract class ItemReader<P extends ItemGroup> {
         return null;
     }
 
+    /** Whether the item names the field, be it with null. */
+    final boolean isGiven(int field) {
+        return (seen & 1 << field) != 0;
+    }
+
     final boolean has(int field) {
         return (present & 1 << field) != 0;
     }

@@ -61,7 +61,8 @@ public final class UnknownFields {
         VOID(Export.CLICK, Export.COST, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES),
         RETRACTION(
                 Export.CLICK, Export.COST, Export.LISTED_STATUS, Export.LISTED_VOID, Export.CAUSES, Export.LEFT_VOIDS),
-        CREDIT(Export.CREDITS);
+        CREDIT(Export.CREDITS),
+        BUDGET_CHANGE;
 
         @SuppressWarnings("ImmutableEnumChecker") // It is a List.of.
         private final List<Export> exports;

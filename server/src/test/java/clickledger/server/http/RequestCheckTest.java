@@ -47,6 +47,10 @@ class RequestCheckTest {
                                 "POST /v1/verdicts",
                                 "POST /v1/credits",
                                 "POST /v1/credits/preview",
+                                "POST /v1/campaigns",
+                                "POST /v1/campaigns/preview",
+                                "POST /v1/campaign-ads",
+                                "POST /v1/campaign-ads/preview",
                                 "POST /v1/backfill",
                                 "POST /v1/backfill/preview")
                         .contains(tried.getLast())) {

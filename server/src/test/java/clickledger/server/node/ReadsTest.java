@@ -136,7 +136,8 @@ class ReadsTest {
     }
 
     private static InvoiceReads.Invoice invoice(long number, long advertiserId) {
-        return new InvoiceReads.Invoice(number, advertiserId, DAY, TOTAL, HUGE.negate(), BigInteger.TEN, HUGE, null);
+        return new InvoiceReads.Invoice(
+                number, advertiserId, DAY, TOTAL, HUGE.negate(), BigInteger.TEN, HUGE, null, null);
     }
 
     @ParameterizedTest

@@ -18,6 +18,8 @@ public enum Invariant {
     SEAL_IS_EXACT_AND_FINAL,
     /** Each confirmed credit has one entry, which never changes, and its id no other. */
     CREDITS_COUNT_ONCE,
+    /** Each confirmed budget change is kept, versions only rise, and the pacing feed ends at what the rules leave. */
+    BUDGET_CHANGES_HOLD,
 
     /** Positions are gapless, stamps never go back, and no segment spans a cut. */
     ARCHIVE_IS_WHOLE,

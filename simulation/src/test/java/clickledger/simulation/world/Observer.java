@@ -4,6 +4,8 @@ import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.control.ControlReplica;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.ledger.shard.LedgerLimits;
+import clickledger.core.ledger.shard.LedgerReplica;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
@@ -16,6 +18,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.StateDigest;
 import clickledger.core.replica.StoringReplica;
+import clickledger.storage.runs.PackedRunStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,12 +109,14 @@ class Observer implements Replica {
 
             @Override
             public Optional<OrphanScanner> orphanScanner() {
-                return real.orphanScanner()
-                        .flatMap(ofClicks -> switch (group.shard().kind()) {
-                            case CLICK -> Optional.of(ofClicks);
-                            case CONTROL -> ControlReplica.factory(Map.of()).orphanScanner();
-                            case LEDGER -> Optional.empty();
-                        });
+                return real.orphanScanner().flatMap(ofClicks -> switch (group.shard()
+                        .kind()) {
+                    case CLICK -> Optional.of(ofClicks);
+                    case CONTROL -> ControlReplica.factory(Map.of()).orphanScanner();
+                    case LEDGER ->
+                        LedgerReplica.factory(PackedRunStore::new, LedgerLimits.TINY)
+                                .orphanScanner();
+                });
             }
 
             @Override

@@ -6,11 +6,14 @@ import clickledger.core.io.FileStore;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.Statement;
+import clickledger.core.ledger.store.Sum;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -22,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * A statement as one file of three tables, in the row format of runs. A line has its service period in the place of the
  * minute. An account is one row in each of the other two: its total, with its invoice's place as the publish, and the
  * sum of its earlier invoices. A statement with credits has a fourth table, with their count in the place of the clicks.
+ * One with overdelivery has that table even if it is empty, and a fifth of those lines.
  */
 final class PackedStatement implements Statement {
     private static final int LINES = 0;
     private static final int TOTALS = 1;
     private static final int PRIOR_TOTALS = 2;
     private static final int CREDITS = 3;
+    private static final int OVERDELIVERY = 4;
 
     private final SectionedFile file;
 
@@ -45,6 +50,7 @@ final class PackedStatement implements Statement {
         RowCursor totals = file.table(TOTALS);
         RowCursor priorTotals = file.table(PRIOR_TOTALS);
         LongFunction<CreditSum> credits = credits();
+        LongFunction<CreditSum> overdelivery = overdeliverySums();
         return iterate(totals, totals.seek(advertiserId, 0, 0, 0), () -> {
             Row total = totals.row();
             priorTotals.seek(total.advertiserId, 0, 0, 0);
@@ -53,6 +59,7 @@ final class PackedStatement implements Statement {
                     total.publish,
                     total.amounts(),
                     credits.apply(total.advertiserId),
+                    overdelivery.apply(total.advertiserId),
                     priorTotals.row().costMicros());
         });
     }
@@ -65,12 +72,17 @@ final class PackedStatement implements Statement {
         }
         Amounts total = totals.row().amounts();
         CreditSum credits = credits().apply(advertiserId);
+        CreditSum overdelivery = overdeliverySums().apply(advertiserId);
         return new Account(
                 advertiserId,
                 totals.row().publish,
                 total,
                 credits,
-                nextPriorMicros.subtract(total.costMicros()).add(credits.micros()));
+                overdelivery,
+                nextPriorMicros
+                        .subtract(total.costMicros())
+                        .add(credits.micros())
+                        .add(overdelivery.micros()));
     }
 
     /** Gives the credits of advertisers that are asked for in order. */
@@ -91,6 +103,35 @@ final class PackedStatement implements Statement {
             Row line = lines.row();
             return new Line(line.advertiserId, line.adId, line.minute, line.amounts());
         });
+    }
+
+    @Override
+    public Iterator<Overdelivery> overdelivery(long advertiserId, long campaignId, int day) {
+        if (!file.hasSection(OVERDELIVERY)) {
+            return Collections.emptyIterator();
+        }
+        RowCursor lines = file.table(OVERDELIVERY);
+        return iterate(lines, lines.seek(advertiserId, 0, campaignId, day), () -> {
+            Row line = lines.row();
+            return new Overdelivery(line.advertiserId, line.adId, line.minute, line.costMicros());
+        });
+    }
+
+    /** Sums the overdelivery of advertisers that are asked for in order. */
+    private LongFunction<CreditSum> overdeliverySums() {
+        if (!file.hasSection(OVERDELIVERY)) {
+            return _ -> CreditSum.ZERO;
+        }
+        RowCursor lines = file.table(OVERDELIVERY);
+        return advertiserId -> {
+            Sum sum = new Sum();
+            for (boolean more = lines.seek(advertiserId, 0, 0, 0);
+                    more && lines.row().advertiserId == advertiserId;
+                    more = lines.next()) {
+                sum.add(lines.row());
+            }
+            return new CreditSum(sum.entries, sum.costMicros());
+        };
     }
 
     private static <T> Iterator<T> iterate(RowCursor cursor, boolean onRow, Supplier<T> present) {
@@ -123,6 +164,7 @@ final class PackedStatement implements Statement {
         private final TableWriter priorTotals;
         private final Row row = new Row();
         private @Nullable TableWriter credits;
+        private @Nullable TableWriter overdelivery;
 
         FileWriter(FileStore store, String name) {
             this.store = store;
@@ -154,6 +196,14 @@ final class PackedStatement implements Statement {
             }
         }
 
+        @Override
+        public void add(Overdelivery line) {
+            credits = credits == null ? new TableWriter(file) : credits;
+            overdelivery = overdelivery == null ? new TableWriter(file) : overdelivery;
+            row.setKey(line.advertiserId(), 0, line.campaignId(), line.day());
+            write(overdelivery, 0, new Amounts(0, 0, line.micros()));
+        }
+
         private void write(TableWriter table, long invoice, Amounts amounts) {
             row.publish = invoice;
             row.setAmounts(amounts);
@@ -165,6 +215,9 @@ final class PackedStatement implements Statement {
             List<byte[]> sections = new ArrayList<>(List.of(lines.finish(), totals.finish(), priorTotals.finish()));
             if (credits != null) {
                 sections.add(credits.finish());
+            }
+            if (overdelivery != null) {
+                sections.add(overdelivery.finish());
             }
             FileRef ref = SectionedFile.finish(file, sections);
             return new PackedStatement(new CheckedFile(store, ref));

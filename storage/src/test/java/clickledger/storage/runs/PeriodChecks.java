@@ -165,7 +165,8 @@ final class PeriodChecks {
                             one.amountDue(),
                             one.roundingMicros(),
                             one.priorMicros(),
-                            one.credits()));
+                            one.credits(),
+                            one.overdelivery()));
         }
         for (long advertiserId : RandomSource.ADVERTISERS) {
             assertThat(shard.call(new InvoiceReads.ListInvoicesOf(advertiserId, period, 3))
@@ -215,7 +216,7 @@ final class PeriodChecks {
                 .subtract(askedCents.getOrDefault(advertiserId, BigInteger.ZERO));
         askedCents.merge(advertiserId, due, BigInteger::add);
         BigInteger rounding = due.multiply(BigInteger.valueOf(10_000)).subtract(total.costMicros());
-        return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior, null);
+        return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior, null, null);
     }
 
     /** Follows docs/internals/ledger.md, as an offline verifier would. */

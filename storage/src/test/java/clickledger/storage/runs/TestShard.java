@@ -1,5 +1,7 @@
 package clickledger.storage.runs;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.MemoryFileStore;
@@ -21,6 +23,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
+import clickledger.core.time.GetClusterTime;
 import clickledger.testkit.LoneContext;
 import clickledger.testkit.ManualLoop;
 import java.time.ZoneId;
@@ -38,6 +41,9 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     private Replica replica;
     Checkpoint checkpoint;
     int formatVersion = FormatVersion.newest();
+
+    /** What the control shard says, if it is asked for the manual time. */
+    long manualMs;
 
     /** It takes effect at the next {@link #restart}. */
     RunStore.Factory stores = PackedRunStore::new;
@@ -146,8 +152,9 @@ final class TestShard extends LoneContext<FileStore> implements Shards {
     }
 
     @Override
+    @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> callLeader(ShardId shard, Request<R> request, long timeoutMs) {
-        return noPeer();
+        return request instanceof GetClusterTime ? completedFuture((R) new GetClusterTime.Now(manualMs)) : noPeer();
     }
 
     @Override

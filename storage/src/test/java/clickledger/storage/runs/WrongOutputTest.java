@@ -125,6 +125,7 @@ class WrongOutputTest {
                         field.equals("number") ? 2 : 1,
                         field.equals("total") ? Amounts.ZERO : right.total(),
                         right.credits(),
+                        right.overdelivery(),
                         field.equals("carried") ? BigInteger.ONE : BigInteger.ZERO)
                 : written);
         faultsLeft = 1;

@@ -9,6 +9,7 @@ import clickledger.core.ledger.InvoiceReads.Lines;
 import clickledger.core.ledger.InvoiceReads.ListInvoices;
 import clickledger.core.ledger.InvoiceReads.ReadInvoice;
 import clickledger.core.ledger.InvoiceTree;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.store.Statement;
 import clickledger.core.ledger.store.Statement.Account;
@@ -67,6 +68,7 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
         InvoiceTree tree = new InvoiceTree(spec);
         Iterator<Line> lines = statement.lines(0, 0, 0);
         Line line = lines.hasNext() ? lines.next() : null;
+        Iterator<Overdelivery> overdelivery = statement.overdelivery(0, 0, 0);
         for (Iterator<Account> accounts = statement.accounts(0); accounts.hasNext(); ) {
             Account account = accounts.next();
             if (account.invoice() != 0) {
@@ -75,6 +77,9 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
             while (line != null && line.advertiserId() <= account.advertiserId()) {
                 tree.add(line);
                 line = lines.hasNext() ? lines.next() : null;
+            }
+            for (long left = account.overdelivery().count(); left > 0; left--) {
+                tree.add(overdelivery.next());
             }
         }
         return tree.root();
@@ -144,7 +149,8 @@ public record InvoiceQueries(Statement statement, int currencyDigits) {
                 due,
                 dueMicros.subtract(billedMicros),
                 account.priorMicros(),
-                account.credits().count() == 0 ? null : account.credits());
+                account.credits().count() == 0 ? null : account.credits(),
+                account.overdelivery().count() == 0 ? null : account.overdelivery());
     }
 
     private BigInteger minorUnits(BigInteger micros) {

@@ -4,9 +4,11 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
 import clickledger.core.ledger.TimeRange;
+import clickledger.core.ledger.budgets.BudgetStatement;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.store.AdCursor;
 import clickledger.core.ledger.store.AdTotals;
@@ -24,6 +26,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -44,6 +47,9 @@ final class Invoicer {
     private final Iterator<CreditPostings.Posting> postings;
     private CreditPostings.@Nullable Posting posting;
     private CreditPostings.Total credited = CreditPostings.Total.NONE;
+    private final @Nullable BudgetStatement budgets;
+    private final Iterator<Overdelivery> excesses;
+    private @Nullable Overdelivery excess;
 
     private final Int2ObjectSortedMap<AdTotals> adsByServicePeriod = new Int2ObjectAVLTreeMap<>();
     private AdTotals ads = new AdTotals();
@@ -70,6 +76,7 @@ final class Invoicer {
             int maxHeldLines,
             Iterator<Account> earlierAccounts,
             Iterator<CreditPostings.Posting> postings,
+            @Nullable BudgetStatement budgets,
             Statement.Writer writer) {
         this.calendar = calendar;
         this.chain = chain;
@@ -78,6 +85,9 @@ final class Invoicer {
         this.writer = writer;
         this.earlierAccounts = earlierAccounts;
         this.postings = postings;
+        this.budgets = budgets;
+        excesses = budgets == null ? Collections.emptyIterator() : budgets.overdelivery();
+        nextExcess();
         nextPosting();
         nextEarlier();
     }
@@ -105,7 +115,8 @@ final class Invoicer {
                 priorPeriod,
                 adjusted.amounts(),
                 invoices,
-                credited.orNull());
+                credited.orNull(),
+                budgets == null ? null : budgets.close());
     }
 
     private void add(Row entry) {
@@ -197,14 +208,30 @@ final class Invoicer {
             credited = credited.plus(advertiserId, credits);
             nextPosting();
         }
-        writer.add(new Account(advertiserId, ++invoices, invoiced, credits, priorMicros));
+        CreditSum overdelivery = CreditSum.ZERO;
+        while (excess != null && excess.advertiserId() == advertiserId) {
+            writer.add(excess);
+            overdelivery = overdelivery.plus(excess.asSum());
+            nextExcess();
+        }
+        writer.add(new Account(advertiserId, ++invoices, invoiced, credits, overdelivery, priorMicros));
     }
 
-    /** These advertisers have credits, and no lines of clicks. */
+    /** These advertisers have credits or overdelivery, and no lines of clicks. */
     private void invoiceCreditsThrough(long advertiserId) {
-        while (posting != null && posting.advertiserId() <= advertiserId) {
-            writeAccount(posting.advertiserId(), Amounts.ZERO);
+        while (posting != null || excess != null) {
+            long next = Math.min(
+                    posting == null ? Long.MAX_VALUE : posting.advertiserId(),
+                    excess == null ? Long.MAX_VALUE : excess.advertiserId());
+            if (next > advertiserId) {
+                return;
+            }
+            writeAccount(next, Amounts.ZERO);
         }
+    }
+
+    private void nextExcess() {
+        excess = excesses.hasNext() ? excesses.next() : null;
     }
 
     private void nextPosting() {
@@ -213,7 +240,8 @@ final class Invoicer {
 
     private void carryThrough(long advertiserId) {
         while (earlier != null && earlier.advertiserId() <= advertiserId) {
-            writer.add(new Account(earlier.advertiserId(), 0, Amounts.ZERO, CreditSum.ZERO, earlier.balanceMicros()));
+            writer.add(new Account(
+                    earlier.advertiserId(), 0, Amounts.ZERO, CreditSum.ZERO, CreditSum.ZERO, earlier.balanceMicros()));
             nextEarlier();
         }
     }

@@ -5,6 +5,7 @@ import clickledger.core.io.Since;
 import clickledger.core.ledger.Adjustment;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.ledger.budgets.ChangeBook;
 import clickledger.core.model.Birth;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,4 +52,7 @@ sealed interface LedgerCommand {
     /** Opens the period again, unless the shard has reopened any since the leader looked. */
     @Format(value = "ledger.log.reopen", since = 3)
     record Reopen(int period, int reopenings) implements LedgerCommand {}
+
+    @Format(value = "ledger.log.enter-budget-changes", since = 5)
+    record EnterChanges(ChangeBook.Entry entry) implements LedgerCommand {}
 }

@@ -5,7 +5,6 @@ import clickledger.core.io.MergeTiers;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,8 +41,7 @@ public final class LedgerFiles {
                                 .map(RunSet.Saved::file),
                         state.statements().stream()
                                 .filter(statement -> statement.chain().period() <= period)
-                                .map(Statements.Saved::file)
-                                .filter(Objects::nonNull))
+                                .flatMap(Statements.Saved::files))
                 .collect(Collectors.toSet());
     }
 }

@@ -33,11 +33,17 @@ public record LedgerLimits(
         int stepRows) {
     private static final long AMPLE_HEAP_BYTES = 2L << 30;
     private static final int HEAP_BYTES_PER_SPEND_AD = 512;
+    private static final int HEAP_BYTES_PER_CHANGE = 384;
 
     public static final LedgerLimits DEFAULT = forHeap(AMPLE_HEAP_BYTES, 1);
 
     /** For tests and simulations: a few batches reach every limit. */
     public static final LedgerLimits TINY = new LedgerLimits(4096, 200, 64, 2048, 2, 16, 20_000, 200, 4, 1000, 8);
+
+    /** So many budget changes since the last checkpoint bring the next. */
+    long checkpointChanges() {
+        return checkpointBytes / HEAP_BYTES_PER_CHANGE;
+    }
 
     boolean allowMerging(List<RunSummary> runs) {
         return runs.stream().mapToLong(RunSummary::entries).sum() <= runEntries

@@ -6,6 +6,9 @@ import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.SourcePosition;
+import clickledger.core.ledger.budgets.BudgetRequests;
+import clickledger.core.ledger.budgets.ChangeBook;
+import clickledger.core.ledger.budgets.SavedChanges;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.shard.LedgerCommand.Close;
 import clickledger.core.ledger.shard.LedgerCommand.Correct;
@@ -17,6 +20,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Done;
+import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -43,6 +47,7 @@ public final class LedgerReplica implements Replica {
     private final LedgerWriter writer;
     private final ReadHandler reads;
     private final SealHandler sealing;
+    private final BudgetHandler budgets;
     private @Nullable BatchIntake intake;
 
     private Positions.Saved checkpointed;
@@ -57,6 +62,7 @@ public final class LedgerReplica implements Replica {
         writer = new LedgerWriter(context, store, limits, state);
         reads = new ReadHandler(context, positions, writer, limits);
         sealing = new SealHandler(context, positions, writer);
+        budgets = new BudgetHandler(context, positions, writer, reads, limits);
     }
 
     public static Factory factory(RunStore.Factory stores, LedgerLimits limits) {
@@ -79,12 +85,22 @@ public final class LedgerReplica implements Replica {
             public Optional<StoringReplica.Opener> storing(ShardId shard) {
                 return Optional.of(StoringLedger::new);
             }
+
+            @Override
+            public Optional<OrphanScanner> orphanScanner() {
+                return Optional.of(new LedgerOrphanScanner());
+            }
         };
     }
 
     /** How far a checkpoint has applied each click shard's batches. */
     public static ByShard<SourcePosition> sources(ClusterSpec spec, Checkpoint checkpoint) {
         return LedgerCheckpoint.of(spec, checkpoint).positions().sources();
+    }
+
+    /** Null if the shard has never had one. */
+    public static @Nullable SavedChanges budgetChanges(Checkpoint checkpoint) {
+        return Wire.decode(checkpoint.state(), LedgerCheckpoint.class).budgets();
     }
 
     public static long lastPublish(ClusterSpec spec, Checkpoint checkpoint) {
@@ -125,6 +141,14 @@ public final class LedgerReplica implements Replica {
                 publish(index);
                 checkpoint(index);
                 return new SaveCheckpoint.Logged(index);
+            }
+            case LedgerCommand.EnterChanges(ChangeBook.Entry changes) -> {
+                Object entered = writer.changes().apply(changes, positions.watermarkMs());
+                if (writer.changes().sinceCheckpoint() >= limits.checkpointChanges()) {
+                    publish(index);
+                    checkpoint(index);
+                }
+                return entered;
             }
             case LedgerCommand.PostCredits(CreditPostings.Post post) -> positions.take(post);
             case LedgerCommand.Reopen(int period, int reopenings) -> {
@@ -217,6 +241,9 @@ public final class LedgerReplica implements Replica {
                 case SaveCheckpoint _ -> context.log(new LedgerCommand.Save());
                 case ListSealedFiles(int period) ->
                     CompletableFuture.completedFuture(new ListSealedFiles.Found(writer.filesThrough(period)));
+                case BudgetRequests.OfBudgets own -> budgets.handle(Query.CLUSTER, own);
+                case Query<?> query
+                when query.request() instanceof BudgetRequests.OfBudgets own -> budgets.handle(query.caller(), own);
                 case Query<?> query -> reads.handle(query.caller(), query.request());
                 default -> reads.handle(Query.CLUSTER, request);
             };
@@ -239,6 +266,7 @@ public final class LedgerReplica implements Replica {
 
     private void stopLeading() {
         reads.stopLeading();
+        budgets.forgetPacing();
         if (intake != null) {
             intake.stop();
             intake = null;

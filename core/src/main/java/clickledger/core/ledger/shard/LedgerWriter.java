@@ -3,6 +3,8 @@ package clickledger.core.ledger.shard;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.CreditPostings;
+import clickledger.core.ledger.budgets.ChangeBook;
+import clickledger.core.ledger.budgets.SavedChanges;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.publish.Draft;
 import clickledger.core.ledger.publish.PendingSums;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ final class LedgerWriter {
     private final RunStore store;
     private final RunSet runSet;
     private final Statements statements;
+    private final ChangeBook changes;
     private final StepQueue publishing;
     private final StepQueue saving;
 
@@ -61,7 +65,8 @@ final class LedgerWriter {
                 limits,
                 state.runs(),
                 Positions.lowestThroughMs(state.positions().sources()));
-        statements = new Statements(context, store, runSet, limits);
+        changes = new ChangeBook(context, state.budgets());
+        statements = new Statements(context, store, runSet, changes, limits);
         state.chains().forEach(chain -> chains.put(chain.period(), chain));
         state.statements().forEach(statements::restore);
         runSet.startMerges();
@@ -167,17 +172,22 @@ final class LedgerWriter {
     /** Saves the state after the log entry at {@code index}, once all earlier work is done. */
     void checkpoint(long index, Positions.Saved positions) {
         long startMs = context.loop().elapsedMs();
+        Supplier<CompletableFuture<Optional<SavedChanges>>> fileChanges =
+                changes.capture(context.spec().calendar().cutMs(positions.closedThrough()));
         publishing.run(() -> {
             List<Chain> chainsThen = List.copyOf(chains.values());
             Supplier<List<Statements.Saved>> statementsThen = statements.capture();
-            saving.add(() -> runSet.flush(positions.publishes()).thenCompose(runs -> {
-                LedgerCheckpoint state = new LedgerCheckpoint(positions, chainsThen, runs, statementsThen.get());
-                return context.loop()
-                        .background(() -> new Checkpoint(index, Wire.encode(state), state.files()))
-                        .thenCompose(context::save)
-                        .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
-                        .thenCompose(_ -> runSet.sweep(state.files()));
-            }));
+            saving.add(() -> runSet.flush(positions.publishes())
+                    .thenCompose(runs -> fileChanges
+                            .get()
+                            .thenApply(filed -> new LedgerCheckpoint(
+                                    positions, chainsThen, runs, statementsThen.get(), filed.orElse(null))))
+                    .thenCompose(state -> context.loop()
+                            .background(() -> new Checkpoint(index, Wire.encode(state), state.files()))
+                            .thenCompose(context::save)
+                            .thenRun(() -> lastCheckpointMs = context.loop().elapsedMs() - startMs)
+                            .thenCompose(_ -> runSet.sweep(state.files())))
+                    .thenCompose(_ -> changes.sweep()));
         });
     }
 
@@ -209,6 +219,10 @@ final class LedgerWriter {
 
     RunSet runSet() {
         return runSet;
+    }
+
+    ChangeBook changes() {
+        return changes;
     }
 
     Statements statements() {

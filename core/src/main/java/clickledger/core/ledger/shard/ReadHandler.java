@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -132,7 +133,7 @@ final class ReadHandler {
     }
 
     /** Gives a view that is at least as new as any that was ever shown, for use at once. */
-    private CompletableFuture<RunSet.Lease> current() {
+    CompletableFuture<RunSet.Lease> current() {
         return context.readBarrier().thenCompose(_ -> shown(this::current));
     }
 
@@ -279,7 +280,11 @@ final class ReadHandler {
         return writer.settled().thenCompose(_ -> inTurn(caller, read));
     }
 
-    private CompletableFuture<Statements.Written> closed(int period) {
+    <T> CompletableFuture<T> inTurnOf(String caller, Callable<T> read) {
+        return queries.query(caller, read);
+    }
+
+    CompletableFuture<Statements.Written> closed(int period) {
         return context.readBarrier()
                 .thenCompose(_ -> {
                     requireClosed(context, positions, period);

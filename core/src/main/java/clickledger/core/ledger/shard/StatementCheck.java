@@ -49,6 +49,7 @@ final class StatementCheck {
         long invoicesByAdvertiser = 0;
         long carried = 0;
         CreditPostings.Total credited = CreditPostings.Total.NONE;
+        CreditPostings.Total overdelivery = CreditPostings.Total.NONE;
         for (Iterator<Account> accounts = statement.accounts(0); accounts.hasNext(); ) {
             Account account = accounts.next();
             if (account.invoice() != 0) {
@@ -57,6 +58,7 @@ final class StatementCheck {
                 }
                 invoiced = invoiced.plus(account.total());
                 credited = credited.plus(account.advertiserId(), account.credits());
+                overdelivery = overdelivery.plus(account.advertiserId(), account.overdelivery());
                 invoicesByAdvertiser += digest(account.advertiserId(), 0, 0, account.total());
             }
             carried += digest(account.advertiserId(), 0, 0, new Amounts(0, 0, account.priorMicros()));
@@ -66,6 +68,12 @@ final class StatementCheck {
                 || !Objects.equals(credited.orNull(), totals.credits())
                 || !invoiced.equals(totals.total())) {
             return Optional.of("its invoices are not the sums of its lines");
+        }
+        if (!overdelivery.equals(
+                totals.budgets() == null
+                        ? CreditPostings.Total.NONE
+                        : totals.budgets().overdelivery())) {
+            return Optional.of("its overdelivery is not that of the campaigns' days");
         }
         while (earlierAccounts.hasNext()) {
             Account account = earlierAccounts.next();

@@ -6,6 +6,11 @@ import clickledger.core.io.Since;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.ListSealedFiles;
 import clickledger.core.ledger.Sealing.ClosedPeriod;
+import clickledger.core.ledger.budgets.BudgetBasis;
+import clickledger.core.ledger.budgets.BudgetCloser;
+import clickledger.core.ledger.budgets.BudgetStatement;
+import clickledger.core.ledger.budgets.ChangeBook;
+import clickledger.core.ledger.budgets.ChangeView;
 import clickledger.core.ledger.publish.Chain;
 import clickledger.core.ledger.read.View;
 import clickledger.core.ledger.store.RunStore;
@@ -46,6 +51,7 @@ final class Statements {
     private final ReplicaContext context;
     private final RunStore store;
     private final RunSet runSet;
+    private final ChangeBook changes;
     private final StepQueue steps;
     private final int maxHeldLines;
 
@@ -59,15 +65,24 @@ final class Statements {
      *
      * @param edition how often the shard had reopened periods before this close, so that no two statements share a name
      * @param credits null if it has none, or once the statement holds them
+     * @param budgets the file of its {@link BudgetStatement}, if it has one
      */
     record Saved(
             Chain chain,
             @Nullable ClosedPeriod totals,
             @Nullable FileRef file,
             @Since(2) int edition,
-            @Since(3) @Nullable CreditPostings credits) {}
+            @Since(3) @Nullable CreditPostings credits,
+            @Since(5) @Nullable FileRef budgets) {
+        Stream<FileRef> files() {
+            return Stream.of(file, budgets).filter(Objects::nonNull);
+        }
+    }
 
-    record Written(ClosedPeriod totals, Statement statement) {}
+    record Written(
+            ClosedPeriod totals,
+            Statement statement,
+            @Nullable BudgetStatement budgets) {}
 
     /**
      * It has either.
@@ -83,18 +98,22 @@ final class Statements {
             AtomicReference<@Nullable CreditPostings> credits,
             CompletableFuture<Written> written) {
         Saved save() {
-            return written.state() == Future.State.SUCCESS
-                    ? new Saved(
-                            chain,
-                            written.resultNow().totals(),
-                            written.resultNow().statement().file(),
-                            edition,
-                            null)
-                    : new Saved(chain, null, null, edition, credits.get());
+            if (written.state() != Future.State.SUCCESS) {
+                return new Saved(chain, null, null, edition, credits.get(), null);
+            }
+            Written done = written.resultNow();
+            return new Saved(
+                    chain,
+                    done.totals(),
+                    done.statement().file(),
+                    edition,
+                    null,
+                    done.budgets() == null ? null : done.budgets().file());
         }
     }
 
-    Statements(ReplicaContext context, RunStore store, RunSet runSet, LedgerLimits limits) {
+    Statements(ReplicaContext context, RunStore store, RunSet runSet, ChangeBook changes, LedgerLimits limits) {
+        this.changes = changes;
         maxHeldLines = limits.heldAds() / ADS_PER_LINE;
         this.context = context;
         this.store = store;
@@ -106,7 +125,14 @@ final class Statements {
         if (saved.totals() == null || saved.file() == null) {
             close(saved.chain(), saved.edition(), saved.credits());
         } else {
-            Written written = new Written(saved.totals(), store.openStatement(saved.file()));
+            BudgetStatement budgets = saved.budgets() == null
+                    ? null
+                    : new BudgetStatement(
+                            saved.chain().period(),
+                            context.files(),
+                            saved.budgets(),
+                            Objects.requireNonNull(saved.totals().budgets()));
+            Written written = new Written(saved.totals(), store.openStatement(saved.file()), budgets);
             periods.add(new Closed(
                     saved.chain(),
                     saved.edition(),
@@ -156,6 +182,23 @@ final class Statements {
                 .toList();
     }
 
+    /** For the periods after the last whose statement is written. */
+    BudgetBasis basis(View view, ChangeView ofChanges) {
+        List<Written> written = periods.stream()
+                .map(Closed::written)
+                .takeWhile(each -> each.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow)
+                .toList();
+        int through = context.spec().firstPeriod() + written.size() - 1;
+        return new BudgetBasis(
+                context.spec().calendar(),
+                view.runs(run -> run.lastPeriod() > through),
+                ofChanges,
+                through,
+                written.stream().map(Written::budgets).filter(Objects::nonNull).toList(),
+                maxHeldLines);
+    }
+
     /** The periods that are closed now, with the statements that are written when the supplier is called. */
     Supplier<List<Saved>> capture() {
         List<Closed> now = List.copyOf(periods);
@@ -166,7 +209,7 @@ final class Statements {
         return periods.stream()
                 .filter(closed ->
                         closed.chain().period() <= period && closed.written().isDone())
-                .map(closed -> closed.written().resultNow().statement().file());
+                .flatMap(closed -> closed.save().files());
     }
 
     /** A wrong statement is never shown, and stops nothing but the seal. */
@@ -177,7 +220,11 @@ final class Statements {
         }
         Chain chain = closed.chain();
         Written before = previous == null ? null : previous.written().resultNow();
-        return runSet.read(context.loop()::background, view -> write(view, closed, before))
+        return runSet.lease()
+                .withView(view -> changes.read(ofChanges -> {
+                    BudgetBasis basis = basis(view, ofChanges);
+                    return context.loop().background(() -> write(view, basis, closed, before));
+                }))
                 .exceptionally(Statements::lacksAFile)
                 .thenCompose(attempt -> {
                     fault = attempt.fault()
@@ -233,24 +280,26 @@ final class Statements {
         }
     }
 
-    private Attempt write(View view, Closed closed, @Nullable Written before) {
+    private Attempt write(View view, BudgetBasis basis, Closed closed, @Nullable Written before) {
         Chain chain = closed.chain();
         int edition = closed.edition();
         CreditPostings credits = closed.credits().get();
         Iterator<CreditPostings.Posting> postings = credits == null ? Collections.emptyIterator() : credits.postings();
         BillingCalendar calendar = context.spec().calendar();
         List<SortedRun> runs = view.runs(run -> run.mayBill(chain.period()));
-        try (Statement.Writer writer =
-                store.writeStatement(BillingCalendar.name(chain.period()) + (edition == 0 ? "" : "-" + edition))) {
-            ClosedPeriod totals =
-                    new Invoicer(calendar, chain, runs, maxHeldLines, accountsOf(before), postings, writer).write();
+        String name = BillingCalendar.name(chain.period()) + (edition == 0 ? "" : "-" + edition);
+        try (Statement.Writer writer = store.writeStatement(name)) {
+            BudgetStatement budgets = BudgetCloser.close(basis, chain.period(), name);
+            ClosedPeriod totals = new Invoicer(
+                            calendar, chain, runs, maxHeldLines, accountsOf(before), postings, budgets, writer)
+                    .write();
             if (totals.entries() != chain.entries()) {
                 return faulty("the period has " + totals.entries() + " stored entries, but " + chain.entries()
                         + " in its chain");
             }
             Statement statement = writer.finish();
             return new Attempt(
-                    new Written(totals, statement),
+                    new Written(totals, statement, budgets),
                     StatementCheck.faultOf(statement, totals, calendar, runs, accountsOf(before)),
                     true);
         } catch (ArithmeticException

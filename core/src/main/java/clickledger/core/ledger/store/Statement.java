@@ -4,6 +4,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.InvoiceReads.Line;
+import clickledger.core.ledger.Overdelivery;
 import java.math.BigInteger;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +16,29 @@ public interface Statement {
      * this statement.
      *
      * @param invoice the place of its invoice among the shard's, from 1, or 0 if it has none in this period
-     * @param priorMicros the sum of its earlier invoices, less their credits
+     * @param priorMicros the sum of its earlier invoices, less their credits and overdelivery
      */
-    record Account(long advertiserId, long invoice, Amounts total, CreditSum credits, BigInteger priorMicros) {
+    record Account(
+            long advertiserId,
+            long invoice,
+            Amounts total,
+            CreditSum credits,
+            CreditSum overdelivery,
+            BigInteger priorMicros) {
         /** The sum of all its invoices, this one included. */
         public BigInteger balanceMicros() {
-            return priorMicros.add(total.costMicros()).subtract(credits.micros());
+            return priorMicros
+                    .add(total.costMicros())
+                    .subtract(credits.micros())
+                    .subtract(overdelivery.micros());
         }
     }
 
     /** Takes lines and accounts, each in order. Closing it without {@link #finish} discards the file. */
     interface Writer extends AutoCloseable {
         void add(Line line);
+
+        void add(Overdelivery line);
 
         void add(Account account);
 
@@ -47,4 +59,7 @@ public interface Statement {
 
     /** The lines from this advertiser, ad and service period on. */
     Iterator<Line> lines(long advertiserId, long adId, int servicePeriod);
+
+    /** The overdelivery from this advertiser, campaign and day on. */
+    Iterator<Overdelivery> overdelivery(long advertiserId, long campaignId, int day);
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The tokens of one history of the control shard, by their hashes. Only the cache's worker changes it. */
 final class TokenCopy {
     /** A person sees a refusal, and asks for a new token. These may go on failing unseen. */
-    private static final Set<Role> PROGRAMS = Set.of(Role.INGEST, Role.FRAUD, Role.CREDITS, Role.SPEND, Role.BACKUP);
+    private static final Set<Role> PROGRAMS =
+            Set.of(Role.INGEST, Role.FRAUD, Role.CREDITS, Role.BUDGETS, Role.SPEND, Role.BACKUP);
 
     /** A version, and the change that led to it. That has a time and a hash, so no other history has it there. */
     record Place(long version, @Nullable Token last) {

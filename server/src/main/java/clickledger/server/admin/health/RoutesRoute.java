@@ -42,7 +42,7 @@ public record RoutesRoute(NodeServices node) {
     public Route route() {
         return Route.get("/v1/routes", "Which nodes to use, and which leads each id")
                 .keepsClicksComing()
-                .allow(Role.INGEST, Role.FRAUD, Role.FINANCE, Role.SPEND, Role.CREDITS, Role.BACKUP)
+                .allow(Role.INGEST, Role.FRAUD, Role.FINANCE, Role.SPEND, Role.CREDITS, Role.BUDGETS, Role.BACKUP)
                 .json(Routes.class, _ -> CompletableFuture.completedFuture(routes()));
     }
 

@@ -59,10 +59,10 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator
             GET /v1/explain: fraud finance operator
-            GET /v1/status: ingest advertiser fraud finance spend credits backup operator
-            GET /v1/routes: ingest fraud finance spend credits backup operator
-            GET /v1/zone: ingest advertiser fraud finance spend credits backup operator
-            GET /v1/whoami: ingest advertiser fraud finance spend credits backup operator
+            GET /v1/status: ingest advertiser fraud finance spend credits backup budgets operator
+            GET /v1/routes: ingest fraud finance spend credits backup budgets operator
+            GET /v1/zone: ingest advertiser fraud finance spend credits backup budgets operator
+            GET /v1/whoami: ingest advertiser fraud finance spend credits backup budgets operator
             GET /v1/periods/{period}/credits.csv: finance operator
             GET /v1/periods/{period}/credits.ndjson: finance operator
             POST /v1/backfill: ingest operator
@@ -71,6 +71,16 @@ class RolesTest {
             POST /v1/credits/preview: finance credits operator
             GET /v1/credits: finance credits operator
             GET /v1/advertisers/{advertiser}/credits: advertiser finance credits operator
+            GET /v1/advertisers/{advertiser}/campaign-ads/{ad}/changes: advertiser finance budgets operator
+            GET /v1/advertisers/{advertiser}/campaigns/{campaign}/changes: advertiser finance budgets operator
+            GET /v1/advertisers/{advertiser}/campaigns/{campaign}/days: advertiser finance budgets operator
+            GET /v1/periods/{period}/overdelivery.csv: finance operator
+            GET /v1/periods/{period}/overdelivery.ndjson: finance operator
+            GET /v1/spend/campaigns: finance spend budgets operator
+            POST /v1/campaign-ads/preview: budgets operator
+            POST /v1/campaign-ads: budgets operator
+            POST /v1/campaigns/preview: budgets operator
+            POST /v1/campaigns: budgets operator
             POST /v1/clock: operator
             GET /v1/clock: backup operator
             POST /v1/clock/confirm: operator

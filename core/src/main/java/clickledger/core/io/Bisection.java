@@ -1,13 +1,13 @@
-package clickledger.core.credits;
+package clickledger.core.io;
 
 import java.util.function.LongPredicate;
 
 /** Binary search over something that is read on demand. */
-final class Bisection {
+public final class Bisection {
     private Bisection() {}
 
     /** The first place in the range at which the condition holds, or else its end. It must hold at all later places too. */
-    static long first(long from, long end, LongPredicate holds) {
+    public static long first(long from, long end, LongPredicate holds) {
         long low = from;
         long high = end;
         while (low < high) {

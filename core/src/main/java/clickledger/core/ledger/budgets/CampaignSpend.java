@@ -1,0 +1,71 @@
+package clickledger.core.ledger.budgets;
+
+import clickledger.blocks.ByteReader;
+import clickledger.blocks.ByteWriter;
+import clickledger.core.ledger.PackedPage;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a campaign stands against its newest limits.
+ *
+ * @param costMicros of the day that ends at {@code dayEndsAtMs}
+ * @param billedMicros on all days, that one included
+ */
+public record CampaignSpend(
+        long advertiserId,
+        long campaignId,
+        long version,
+        long dayEndsAtMs,
+        long dailyMicros,
+        long lifetimeMicros,
+        BigInteger costMicros,
+        BigInteger billedMicros) {
+    /** Null if there is no such limit, and never negative. */
+    public @Nullable Long dailyLeftMicros() {
+        return left(dailyMicros, costMicros);
+    }
+
+    /** Likewise. */
+    public @Nullable Long lifetimeLeftMicros() {
+        return left(lifetimeMicros, billedMicros);
+    }
+
+    private static @Nullable Long left(long limitMicros, BigInteger spentMicros) {
+        return limitMicros == BudgetChange.NO_LIMIT
+                ? null
+                : BigInteger.valueOf(limitMicros)
+                        .subtract(spentMicros.max(BigInteger.ZERO))
+                        .max(BigInteger.ZERO)
+                        .longValueExact();
+    }
+
+    void write(ByteWriter into) {
+        into.writeUnsigned(advertiserId);
+        into.writeUnsigned(campaignId);
+        into.writeUnsigned(version);
+        into.writeUnsigned(dayEndsAtMs);
+        BudgetChange.writeLimit(into, dailyMicros);
+        BudgetChange.writeLimit(into, lifetimeMicros);
+        PackedPage.writeMoney(into, costMicros);
+        PackedPage.writeMoney(into, billedMicros);
+    }
+
+    static List<CampaignSpend> unpack(byte[] rows) {
+        List<CampaignSpend> all = new ArrayList<>();
+        for (ByteReader from = new ByteReader(rows); from.hasMore(); ) {
+            all.add(new CampaignSpend(
+                    from.readUnsigned(),
+                    from.readUnsigned(),
+                    from.readUnsigned(),
+                    from.readUnsigned(),
+                    BudgetChange.readLimit(from),
+                    BudgetChange.readLimit(from),
+                    PackedPage.readMoney(from),
+                    PackedPage.readMoney(from)));
+        }
+        return all;
+    }
+}
