@@ -1,7 +1,7 @@
-# Voids that overtake their clicks feed an overload
+# What feeds an overload: a convoy in the client, and voids that overtake their clicks
 
-**The target is 90% of the top rate when three times that is offered. It is missed: 47 to 63%.** Two causes are gone, [the second encoding](../bugs/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md).
-The largest is traced, and is not cured.
+**The target is 90% of the top rate when three times that is offered. It was at 47 to 63%, and fell to 18% in [the runs that found the main cause](#the-convoy).** That cause is gone, and so are
+[the second encoding](../bugs/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **The rate has not been timed since.** The first sections tell what we believed before.
 
 ## The curve
 
@@ -43,10 +43,47 @@ It changed nothing: 115, 84 and 107 thousand verdicts a second passed, against 1
 **The likelier cause is at the sender, and is not proven.** One of those runs refused almost nothing, and left three cores idle. Verdicts came at about 100,000 a second, which an earlier run found to be the most that voids with no click reach.
 The generator's clicks and verdicts share one buffer and one pool of connections. Slow or refused verdicts would fill both, so that few clicks leave. Then none is refused, the pace ends, and more voids get in.
 
-## Next
+## The convoy
 
-1. Give the generator's verdicts a client of their own, as a fraud system has. That tells the sender's part from the cluster's.
-2. Make a waiting void cheap. Its profile is flat: reads of history files, filters, and the id's key. `WaitingDay.contains` then adds 60 to 140 ns to every click.
-3. Only then pace by another sign. Any pace clogs a sender that shares its buffer.
+That guess was wrong too, though it looked at the right machine. With [cheaper voids](cheap-voids.md) and [three signs for the pace](../experiments/voids/pace-switches.patch), `experiments/voids/quiet.py` offered three times the
+rate that the same nodes had just reached. They had ten cores of a quiet machine, and their data in memory. Rates are million/s, over 14 s.
+
+| build, and what paces voids | top | confirmed | at the end: cores in use; refusals |
+|---|---|---|---|
+| Before; refusals | 1.72\*, 2.54\*, 3.64 | 2.05, 2.68, **1.21** | 8, 10, **4**; many, many, **none** |
+| Cheaper voids; refusals | 2.75\* | 1.46 | 7; none |
+| The same; also a queue | 2.75\*, 3.69, 3.59 | 1.44, 0.66, 0.86 | 6, 4, 4; none |
+| The same; also unread sockets | 3.69, 3.59 | 0.90, 0.72 | 3, 3; none |
+| **No voids at all** | 3.59 | **1.36** | 3; none |
+
+\* Probably still compiling, so these are too low, and less was offered.
+
+So the collapse needed no voids, and the nodes were idle in it. It settled at one rate for each number of the generator's threads: about 1.2 million/s when 8 million were offered, and 0.7 when 11 were.
+Those threads were waiting for each other. `SendBuffer` gave turns by waking all its writers, of which the first took its room and woke all again. A writer that came back queued behind the others, so the queue never ended, **though the buffer was empty**.
+Voids only seemed guilty: they have a thread of their own, and so kept much of their rate while the clicks lost theirs. Any program with many busy threads on one client could meet this after any stall.
+
+`experiments/voids/Convoy.java` shows it with no cluster, on four cores. Now whoever frees room hands it to all the writers that it fits. One run each, in thousand requests a second:
+
+| writers | before a stall | after it, as it was | after it, now |
+|---|---|---|---|
+| 4 | 122 to 132 | 127 | 127 |
+| 7 | 121 to 137 | 19 | 128 |
+| 9 | 125 to 140 | 8 | 129 |
+
+`SendBufferTest` failed without the change.
+
+## The pace leaked
+
+In the first run above, 28,000 to 42,000 verdicts a second passed, of 52,000, while 9,000 requests of clicks or more were refused. The likely way is that a node paced voids only if it had itself refused clicks, and a client takes a refused batch to the next node.
+A shard's queue shows at every node, so that now paces them too, if it holds over 512 of the node's clicks. `ItemLimitTest` shows the sign on a model. **Its gain is not measured:** the convoy hid it, and runs on a busy machine gave only noise.
+
+## After an overload
+
+Twice the overloading sender was killed, and a new one began at once at 80% of the top rate. Its p99 was 473 and 509 ms in its first 5 s, while it compiled, then 69 and 63, and then 56 and 57. Both runs were exact. They followed a convoy, so the nodes had no backlog.
+
+## Left
+
+- A sender whose verdicts share a buffer with its clicks, as the generator's do, fills it with paced voids within minutes. Then they pass at the offered rate, which would cost about a fifth of the cores.
+- Refusals, the collector and old retries took about 0.5 µs an attempt in the table of the time. Old retries have since become cheaper.
 
 The disk is a cause of its own on this machine: it slows to about 500 MB/s after some seconds. A top rate that is timed first, and an overload that is timed after it, differ by that too.

@@ -60,6 +60,11 @@ final class ClickLanes {
         return ordinary.unansweredItems() + replays.unansweredItems();
     }
 
+    /** Replays don't count: they wait for files, and voids don't overtake them. */
+    boolean hasQueue() {
+        return ordinary.hasQueue();
+    }
+
     GatewayReport report() {
         return ordinary.report().plus(replays.report());
     }

@@ -24,6 +24,10 @@ final class FairLanes<P extends Part> {
         return usual.unansweredItems() + modest.unansweredItems();
     }
 
+    boolean hasQueue() {
+        return usual.hasQueue();
+    }
+
     GatewayReport report() {
         return usual.report().plus(modest.report());
     }

@@ -98,6 +98,10 @@ final class Intake<P extends Part> {
         return routing.queues().stream().mapToInt(ShardQueue::unansweredItems).sum();
     }
 
+    boolean hasQueue() {
+        return routing.queues().stream().anyMatch(ShardQueue::hasQueue);
+    }
+
     GatewayReport report() {
         return new GatewayReport(
                 refusedRequests.sum(), routing.queues().stream().anyMatch(ShardQueue::hasRefusedLately));

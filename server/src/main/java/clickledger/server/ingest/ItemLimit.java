@@ -19,12 +19,18 @@ final class ItemLimit {
     private static final long TARGET_NS = TimeUnit.MILLISECONDS.toNanos(80);
     /** Less than this from one window to the next is noise. */
     private static final long GROWTH_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** There is a queue if even the quickest answers wait this long, and so many items with them. A trickle is slow for other reasons. */
+    private static final long QUEUED_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final int QUEUED_ITEMS = 512;
+
     /** Each node gets this share of the usual limit on top, which evens out their turns at a shard. */
     private static final int EQUAL_SHARE = 128;
 
     private final int usualItems;
     private volatile int items;
     private volatile boolean refusedInWindow;
+    private volatile long queuedUntilNs = Long.MIN_VALUE;
 
     // Guarded by this.
     /** Of each window of the last minute that was spent at rest. */
@@ -60,6 +66,11 @@ final class ItemLimit {
 
     int items() {
         return items;
+    }
+
+    /** Whether items have stood in a queue in the last second. Every node sees that, also one that has had to refuse none. */
+    boolean hasQueue(long nowNs) {
+        return nowNs < queuedUntilNs;
     }
 
     /** The node has refused items of this shard, or a whole request. */
@@ -102,6 +113,9 @@ final class ItemLimit {
         } else {
             watchRest(window);
         }
+        if (isQueued(window) && isQueued(previous)) {
+            queuedUntilNs = lastAnswerNs + SECOND_NS;
+        }
         // One pause of the shard's must not starve it afterwards.
         long perSecond = Math.max(window.perSecond, previous.perSecond);
         long wanted = overloaded
@@ -116,7 +130,7 @@ final class ItemLimit {
     private void watchRest(Window window) {
         quickestAtRestNs[nextAtRest] = window.quickestNs;
         nextAtRest = (nextAtRest + 1) % quickestAtRestNs.length;
-        targetNs = targetFor(Arrays.stream(quickestAtRestNs).min().orElseThrow());
+        targetNs = targetFor(unqueuedNs());
         boolean growing = window.refused || window.quickestNs > previous.quickestNs + GROWTH_NS;
         losingWindows = window.quickestNs > targetNs && growing ? losingWindows + 1 : 0;
         // Senders that have run out of connections keep a queue long without making it grow.
@@ -146,6 +160,15 @@ final class ItemLimit {
         if (calmWindows == CALM_SECONDS * WINDOWS_PER_SECOND) {
             rest();
         }
+    }
+
+    private boolean isQueued(Window window) {
+        long waitedNs = window.quickestNs - unqueuedNs();
+        return waitedNs > QUEUED_NS && window.perSecond * (double) waitedNs / SECOND_NS > QUEUED_ITEMS;
+    }
+
+    private long unqueuedNs() {
+        return Arrays.stream(quickestAtRestNs).min().orElseThrow();
     }
 
     /** A limit below what a slow disk or network needs would leave the shard idle. */

@@ -77,6 +77,10 @@ final class ShardQueue<P extends Part> {
         return System.nanoTime() - refusedNs < RECENT_NS;
     }
 
+    boolean hasQueue() {
+        return limit.hasQueue(System.nanoTime());
+    }
+
     boolean isStalled() {
         return System.nanoTime() - progressNs > STALLED_NS;
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps verdicts in step with clicks. Refused clicks wait at their senders, so their voids would overtake them, and pile up in the
- * shards to wait. While clicks are refused, each void that had to wait therefore holds its token back until more clicks are
+ * shards to wait. While clicks are refused or stand in a queue, each void that had to wait therefore holds its token back until more clicks are
  * stored. A token whose voids find their clicks is never held back. Safe for any thread.
  */
 final class VerdictPace {
@@ -34,7 +34,7 @@ final class VerdictPace {
     /** By the token's name. Guarded by this. */
     private final Map<String, Sender> senders = new HashMap<>();
 
-    /** Called only while clicks are refused. {@code storedClicks} counts all that this node has had stored. */
+    /** Called only while clicks are refused or queue. {@code storedClicks} counts all that this node has had stored. */
     synchronized void admit(String token, long storedClicks, long nowNs) {
         Sender sender = senders.get(token);
         if (sender == null || sender.waitingVoids == 0) {

@@ -19,6 +19,7 @@ class ItemLimitTest {
 
     private static final class Node {
         final ItemLimit limit = new ItemLimit(1 << 17);
+        int connections = Integer.MAX_VALUE;
         int underWay;
         long answered;
     }
@@ -62,7 +63,7 @@ class ItemLimitTest {
         if (node.underWay >= node.limit.items()) {
             node.limit.refused();
             refused++;
-        } else if (node.underWay < connections * REQUEST_ITEMS) {
+        } else if (node.underWay < Math.min(connections, node.connections) * REQUEST_ITEMS) {
             node.underWay += REQUEST_ITEMS;
             queued.add(new Request(node, nowMs, 0));
         }
@@ -90,6 +91,38 @@ class ItemLimitTest {
         assertThat(answeredPerSecond(5_000)).isGreaterThan(0.98 * capacity);
         assertThat(delaysMs).allMatch(ms -> ms < 200);
         assertThat(nodes).allMatch(node -> node.answered > 5 * capacity / 4);
+    }
+
+    /** A sender takes its refused voids to the next node, so all must pace them. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20, 130})
+    void aNodeThatRefusesNothingSeesTheQueueOfAnOverloadUntilItEnds(int unqueuedMs) {
+        commitMs = unqueuedMs;
+        run(2_000, 0.8 * 300_000, 300_000);
+        assertThat(nodes).noneMatch(node -> node.limit.hasQueue(nowMs * MS));
+
+        Node modest = nodes.getFirst();
+        modest.connections = 60;
+        run(3_000, 3.0 * 300_000, 300_000);
+        for (int look = 0; look < 50; look++) {
+            run(100, 3.0 * 300_000, 300_000);
+            assertThat(modest.underWay).isLessThan(modest.limit.items());
+            assertThat(modest.limit.hasQueue(nowMs * MS)).isTrue();
+        }
+
+        run(3_000, 0.8 * 300_000, 300_000);
+        assertThat(nodes).noneMatch(node -> node.limit.hasQueue(nowMs * MS));
+    }
+
+    @Test
+    void aTrickleThatTurnsSlowHasNoQueue() {
+        run(2_000, 3_000, FAST);
+        commitMs = 300;
+
+        for (int look = 0; look < 50; look++) {
+            run(100, 3_000, FAST);
+            assertThat(nodes).noneMatch(node -> node.limit.hasQueue(nowMs * MS));
+        }
     }
 
     @Test

@@ -11,9 +11,11 @@ import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.DamagedFileException;
+import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.StateDigest;
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RunVerdictStoreTest {
     private static final long KEY = 42;
+
+    private record Counting(FileStore files, AtomicInteger reads) implements FileStore {
+        @Override
+        public void read(String name, long position, byte[] into, int offset, int length) {
+            reads.incrementAndGet();
+            files.read(name, position, into, offset, length);
+        }
+
+        @Override
+        public Sink create(String name) {
+            return files.create(name);
+        }
+
+        @Override
+        public List<String> list() {
+            return files.list();
+        }
+
+        @Override
+        public boolean exists(String name) {
+            return files.exists(name);
+        }
+
+        @Override
+        public void delete(String name) {
+            files.delete(name);
+        }
+    }
 
     private final MemoryFileStore files = new MemoryFileStore();
     private ManualLoop loop = new ManualLoop();
@@ -205,6 +236,23 @@ class RunVerdictStoreTest {
         assertThat(RunVerdictStore.FACTORY.digests(state))
                 .map(StateDigest::name)
                 .containsExactly("histories-4-4.run");
+    }
+
+    /** Two days of a real shard in which 15% of the clicks are voided. The runs are sized for that, and left empty. */
+    @Test
+    @KnownIssue(failsWith = "the reads for a new id")
+    void anIdWithNoVerdictCostsFewReadsHoweverManyOthersHaveOne() {
+        List<RunInfo> runs = IntStream.range(0, 16)
+                .mapToObj(run -> new RunInfo.Span(run, run, nowMs, nowMs))
+                .map(span -> VerdictRunWriter.write(files, span.fileName(), span, List.of(), 2_200_000))
+                .toList();
+        Counting counted = new Counting(files, new AtomicInteger());
+        store = new RunVerdictStore(counted, loop, KEY, Wire.pack(new RunVerdictStore.State(16, runs)), nowMs);
+        counted.reads().set(0);
+
+        assertThat(store.get("new")).isNull();
+
+        assertThat(counted.reads().get()).as("the reads for a new id").isLessThanOrEqualTo(8);
     }
 
     @Test
