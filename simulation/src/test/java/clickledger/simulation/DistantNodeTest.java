@@ -34,7 +34,6 @@ class DistantNodeTest {
         }
     }
 
-    /** A link that is gone round takes as long as the two others. */
     @ParameterizedTest
     @FieldSource("ORDERS")
     void norWhileALinkIsCutOrLongerAndANodeIsDownBesides(String zones) {
@@ -46,7 +45,7 @@ class DistantNodeTest {
             for (String link : List.of("ab", "ca", "bc")) {
                 for (Node from : RegionsTest.nodesOf(world, link.substring(0, 1))) {
                     RegionsTest.nodesOf(world, link.substring(1))
-                            .forEach(to -> world.network().cut(from.id(), to.id()));
+                            .forEach(to -> world.network().cutLink(from.id(), to.id()));
                 }
                 assertAvoidsOnly(Set.of(), 8000);
                 world.network().heal();

@@ -64,6 +64,13 @@ record Setup(ClusterSpec spec, Layout layout, boolean miscounting, int clickIds)
         return new Setup(spec, 3, miscounting, clickIds);
     }
 
+    /** It begins at noon, and its first day is cut at 06:15. */
+    static Setup onTheRealClock() {
+        ClusterSpec spec = new ClusterSpec(
+                "simulated", CREATED_MS, false, CALENDARS.getFirst(), "USD", 2, 3, 2, ClusterSpec.Salting.HOT, 1, 16);
+        return new Setup(spec, 3, false, 200);
+    }
+
     static ClusterSpec oneShardOfEachKind() {
         return shardsOfEachKind(1);
     }
