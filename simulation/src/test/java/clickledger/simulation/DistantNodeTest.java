@@ -9,6 +9,7 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,9 +44,9 @@ class DistantNodeTest {
             List<Node> absent = down == 0 ? List.of() : List.of(world.node(down));
             absent.forEach(Node::kill);
             for (String link : List.of("ab", "ca", "bc")) {
+                BiConsumer<Integer, Integer> cut = down % 2 == 0 ? world.network()::cutLink : world.network()::cut;
                 for (Node from : RegionsTest.nodesOf(world, link.substring(0, 1))) {
-                    RegionsTest.nodesOf(world, link.substring(1))
-                            .forEach(to -> world.network().cutLink(from.id(), to.id()));
+                    RegionsTest.nodesOf(world, link.substring(1)).forEach(to -> cut.accept(from.id(), to.id()));
                 }
                 assertAvoidsOnly(Set.of(), 8000);
                 world.network().heal();

@@ -12,6 +12,7 @@ import clickledger.simulation.world.Layout;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,64 @@ class RegionsTest {
                 assertEven(world, farMs == 30 ? "abc" : "ab");
             }
         });
+    }
+
+    @Test
+    void aFarNodeThatComesToLeadPassesItOnWithinSeconds() {
+        forSeeds(Layout.regions("aabbc", 5), world -> {
+            assertRests(world, "ab");
+            Group group = world.group(ShardId.click(1));
+            group.passLeadTo(group.on(5));
+            assertThat(world.scheduler().runUntil(group.on(5)::believesItLeads, 2000))
+                    .isTrue();
+
+            world.scheduler().runFor(5000);
+            assertEven(world, "ab");
+        });
+    }
+
+    /** Five click shards don't divide among four nodes. */
+    @Test
+    void theNodeThatLeadsMostFollowsLeast() {
+        Schedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
+        schedule.world().scheduler().runFor(120_000);
+
+        assertThat(schedule.world().nodes().stream()
+                        .map(node -> node.reports().stream()
+                                .filter(report -> report.shard().kind() == ShardId.Kind.CLICK && !report.storing())
+                                .map(report -> report.leading() ? "L" : "f")
+                                .sorted()
+                                .collect(Collectors.joining())))
+                .contains("LL")
+                .allMatch(duties -> duties.matches("LL|Lf{1,2}|f{4,5}"));
+    }
+
+    /** By the ids, or by who leads least, another region would serve. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatReturnsCopiesTheArchiveFromItsOwnRegion(boolean isEmpty) {
+        Schedule schedule = busySchedule(0, Layout.regions("cbbaa", 5));
+        World world = schedule.world();
+        Node node = world.node(5);
+        node.kill();
+        if (isEmpty) {
+            node.mount(node.newDisk(), node.configDisk());
+        }
+        for (int step = 0; step < 10; step++) {
+            schedule.sendThenSkip(40, 1000);
+        }
+        world.scheduler().runFor(10_000);
+
+        List<Integer> sources = new ArrayList<>();
+        world.network().watch((from, to, request) -> {
+            if (from == node.id() && request.toString().matches("(ReadChunk|StreamFile).*attempts-.*")) {
+                sources.add(to);
+            }
+        });
+        node.start();
+        world.scheduler().runFor(30_000);
+
+        assertThat(sources).hasSizeGreaterThan(10).containsOnly(4);
     }
 
     @Test

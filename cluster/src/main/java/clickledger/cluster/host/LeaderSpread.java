@@ -88,7 +88,8 @@ final class LeaderSpread {
         List<Integer> near = nearVoters(shard);
         boolean isFar = !near.contains(services.self());
         List<MemberId> longFit = fitFor(leadership, MIN_FIT_MS + HOME_FIRST_MS);
-        Optional<MemberId> wanted = fitFor(leadership, avoided ? 0 : MIN_FIT_MS).stream()
+        List<MemberId> fit = isFar && !avoided ? longUp(leadership) : fitFor(leadership, avoided ? 0 : MIN_FIT_MS);
+        Optional<MemberId> wanted = fit.stream()
                 .filter(peer -> {
                     Made last = moves.get(new Move(shard, peer.node()));
                     return last == null || nowMs - last.atMs() >= last.waitMs();
@@ -98,7 +99,7 @@ final class LeaderSpread {
                 .filter(peer -> avoided
                         || isFar
                         || own - leads.getOrDefault(peer.node(), 0L) >= (isHome(shard, peer.node()) ? 1 : 2))
-                .filter(peer -> avoided || longFit.contains(peer) || isHome(shard, peer.node()))
+                .filter(peer -> avoided || isFar || longFit.contains(peer) || isHome(shard, peer.node()))
                 .min(Comparator.comparing((MemberId peer) -> avoided && !ready.contains(peer))
                         .thenComparing(bestFirst(shard, leadership)));
         Optional<MemberId> better =
@@ -121,6 +122,13 @@ final class LeaderSpread {
     private List<MemberId> fitFor(Leadership leadership, long leastMs) {
         return leadership.candidates(leastMs).stream()
                 .filter(peer -> services.peers().upForMs(peer.node()) >= leastMs)
+                .toList();
+    }
+
+    /** Fitness counts from the term's start, and a far node that has won an election would slow every request for that long. */
+    private List<MemberId> longUp(Leadership leadership) {
+        return leadership.candidates(MOVE_GAP_MS).stream()
+                .filter(peer -> services.peers().upForMs(peer.node()) >= MIN_FIT_MS)
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package clickledger.cluster.net;
 import clickledger.cluster.config.Member;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -134,10 +135,11 @@ public final class RoundTrips {
                 .orElse(0);
     }
 
-    /** It leaves the nodes of one site in their order. */
+    /** For one sort, during which it keeps its order. It leaves the nodes of one site as they are. */
     public Comparator<Integer> nearestFirst() {
-        Map<Integer, Long> own = told.getOrDefault(self, Map.of());
-        return Comparator.comparingLong(node -> own.getOrDefault(node, 0L) / LEAST_GAIN_MS);
+        Map<Integer, Long> ranks = new HashMap<>();
+        return Comparator.comparingLong(
+                node -> ranks.computeIfAbsent(node, _ -> betweenMs(self, node) / LEAST_GAIN_MS));
     }
 
     /** Those of the nodes that are about as near to this one as any of them. */

@@ -20,6 +20,10 @@ public final class Network {
     /** The sender of the clients' requests, which no partition separates from any node. */
     public static final int OUTSIDE = 0;
 
+    public interface Watcher {
+        void sent(int from, int to, Request<?> request);
+    }
+
     private record Link(int from, int to) {}
 
     /** The way of a message. {@code relay} runs a task on the node that it passes through, if that runs. */
@@ -59,6 +63,7 @@ public final class Network {
     private final Set<Link> withoutData = new HashSet<>();
     private final Map<Integer, Impairment> impairments = new HashMap<>();
     private final Map<Link, Dice> dice = new HashMap<>();
+    private Watcher watcher = (_, _, _) -> {};
     private double trouble;
     private int distanceMs;
     private Layout layout = Layout.oneSite(0);
@@ -78,6 +83,10 @@ public final class Network {
     /** From now on every message takes so much longer. */
     public void lengthen(int byMs) {
         distanceMs += byMs;
+    }
+
+    public void watch(Watcher requests) {
+        watcher = requests;
     }
 
     public void setDistances(Layout between) {
@@ -241,6 +250,7 @@ public final class Network {
         if (from != to && withoutBulk.contains(from) && request.lane() == Request.Lane.BULK) {
             return;
         }
+        watcher.sent(from, to, request);
         carry(path, request.lane(), arrival);
         if (from != OUTSIDE && from != to && diceOf(from, to).chance(trouble)) {
             scheduler.after(diceOf(from, to).nextInt(LONGEST_DELAY_MS), () -> carry(path, request.lane(), arrival));
