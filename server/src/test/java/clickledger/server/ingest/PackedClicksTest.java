@@ -63,13 +63,13 @@ class PackedClicksTest {
 
     private final Random random = new Random(60);
 
-    private sealed interface Item {
+    sealed interface Item {
         String json();
     }
 
     private record Json(String json) implements Item {}
 
-    private record Click(String id, long[] numbers, String source, String currency) implements Item {
+    record Click(String id, long[] numbers, String source, String currency) implements Item {
         static Click sound(String id, String source) {
             return new Click(id, new long[] {17, 4211, NOW_MS, 250_000}, source, null);
         }

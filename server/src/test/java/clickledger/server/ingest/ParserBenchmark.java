@@ -1,5 +1,8 @@
 package clickledger.server.ingest;
 
+import clickledger.core.model.Attempt;
+import clickledger.blocks.PackedBodyWriter;
+import clickledger.blocks.PackedBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.core.model.ShardMap;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Prints what a click costs from its JSON to its shard's message, on one thread. Each argument is a shape of traffic, made of any of the
- * words usual, rfc3339, longids, longsources, wide, quoted, array, spaces, extra, mixed and single.
+ * words usual, rfc3339, longids, longsources, wide, quoted, array, spaces, extra, mixed, single, large and packed.
  */
 final class ParserBenchmark {
     /** Of one round of messages. With ten times as many they have left the caches before they are packed. */
@@ -36,11 +39,11 @@ final class ParserBenchmark {
         ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         for (String shape : shapes) {
             SplittableRandom random = new SplittableRandom(1);
-            int items = shape.contains("single") ? 1 : 100;
+            int items = shape.contains("single") ? 1 : shape.contains("large") ? 500 : 100;
             List<Bytes> bodies = Stream.generate(() -> body(shape, items, random))
                     .limit(CLICKS / items)
                     .toList();
-            BodyFormat format = shape.contains("array") ? BodyFormat.JSON : BodyFormat.NDJSON;
+            String format = shape.contains("packed") ? PackedBody.MEDIA_TYPE : shape.contains("array") ? "application/json" : "application/x-ndjson";
             double[] ns = new double[ROUNDS];
             for (int round = 0; round < ROUNDS; round++) {
                 long start = thread.getCurrentThreadCpuTime();
@@ -54,16 +57,18 @@ final class ParserBenchmark {
             double bytes = send(bodies, format);
             allocated = thread.getCurrentThreadAllocatedBytes() - allocated;
             System.out.printf(
-                    "%-24s %4.0f ns (least %3.0f), %5.1f bytes sent, %d allocated%n",
-                    shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, allocated / CLICKS);
+                    "%-24s %4.0f ns (least %3.0f), %5.1f bytes sent for %5.1f taken, %d allocated%n",
+                    shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, bodies.stream().mapToDouble(Bytes::length).sum() / CLICKS, allocated / CLICKS);
         }
     }
 
-    private static long send(List<Bytes> bodies, BodyFormat format) {
+    private static long send(List<Bytes> bodies, String format) {
         List<List<ClickPart>> parts = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (Bytes body : bodies) {
-            ParsedBatch<ClickPart> batch = new ParsedBatch<>(new ClickReader("USD", LAYOUTS), MAP, body.length());
-            BatchParser.parse(body, format, batch);
+            ClickReader reader = new ClickReader("USD", LAYOUTS);
+            ItemBody items = reader.open(body, format);
+            ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader, MAP, items.jsonBytes());
+            items.readInto(batch);
             if (!batch.invalid().isEmpty()) {
                 throw new IllegalStateException(batch.invalid().toString());
             }
@@ -77,8 +82,20 @@ final class ParserBenchmark {
     private static Bytes body(String shape, int items, SplittableRandom random) {
         List<String> clicks =
                 Stream.generate(() -> click(shape, random)).limit(items).toList();
+        if (shape.contains("packed")) {
+            return Bytes.of(pack(clicks));
+        }
         String text = shape.contains("array") ? "[" + String.join(",", clicks) + "]" : String.join("\n", clicks) + "\n";
         return Bytes.of(text.getBytes(UTF_8)).withSlack();
+    }
+
+    private static byte[] pack(List<String> clicks) {
+        PackedBodyWriter packed = new PackedBodyWriter(clicks.size());
+        for (Attempt click : Parsed.of(String.join("\n", clicks), BodyFormat.NDJSON).attempts().values()) {
+            long[] numbers = {click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros()};
+            packed.add(new PackedClicksTest.Click(click.clickId(), numbers, click.source(), null).row());
+        }
+        return packed.finish();
     }
 
     private static String click(String shape, SplittableRandom random) {
