@@ -122,7 +122,18 @@ public final class AttemptBlock {
             at += packedLength;
         }
         require(suffixes == suffixBytes && at == idsStart + idBytes, "the lengths of a block's texts don't add up");
+        require(prefixLength <= sourceBytes, "a block has a prefix and no source");
         return sourceBytes + idTextBytes;
+    }
+
+    /** Whether an id has a UUID's length, and is packed as text. */
+    boolean mayHaveUuidAsText() {
+        for (int row = 0; row < (idLength == VARIED ? rows : 1); row++) {
+            if (bytes[idStart(row)] == ClickIds.UUID_LENGTH) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private String readBackfill(ByteReader header) {

@@ -73,6 +73,14 @@ public final class AttemptPacker {
         }
     }
 
+    /** Adds attempts that are packed already. */
+    public void addBlocks(byte[] packed) {
+        if (rows > 0) {
+            endBlock();
+        }
+        blocks.write(packed, 0, packed.length);
+    }
+
     /** The attempts that follow are rows of the backfill with this name, or of none. */
     public void setBackfill(@Nullable String name) {
         if (rows > 0 && !Objects.equals(backfill, name)) {

@@ -20,6 +20,9 @@ public final class PackedBody {
     static final int BLOCK_WITH_CURRENCY = 1;
     static final int JSON = 128;
 
+    private static final int USUAL_TEXT_BYTES = 64;
+    private static final int FEWEST_KEPT_ROWS = 32;
+
     private static final long CURRENCY_CODE = Digests.code("currency");
     private static final long JSON_CODE = Digests.code("json");
 
@@ -28,11 +31,14 @@ public final class PackedBody {
     private int items;
     private int mostBlockRows;
     private long jsonBytes;
+    private int blocks;
+    private int blockBytes;
+    private boolean mayBeKept = true;
 
     /** Takes a body's items, in their order. */
     public interface Items {
-        /** The digest is that of the values that are stored. */
-        void click(ClickRow row, long digest);
+        /** The digest is that of the values that are stored. False ends the reading. */
+        boolean click(ClickRow row, long digest);
 
         /** The item lies between these offsets of the body. */
         void json(int start, int end);
@@ -68,11 +74,15 @@ public final class PackedBody {
             require(bytes[in.position()] == '{', "an item's JSON does not begin with {");
             in.seek(in.position() + (int) length);
             items++;
+            mayBeKept = false;
             jsonBytes += length;
         } else if (kind == BLOCK || kind == BLOCK_WITH_CURRENCY) {
             block.open(in.position() + (kind == BLOCK ? 0 : ClickRow.CURRENCY_BYTES));
             jsonBytes += block.checkWithin(end) + (long) block.rows() * ClickRow.OTHER_JSON_BYTES;
             items += block.rows();
+            blocks++;
+            blockBytes += block.end() - block.start();
+            mayBeKept &= !block.mayHaveUuidAsText();
             mostBlockRows = Math.max(mostBlockRows, block.rows());
             in.seek(block.end());
         } else {
@@ -89,12 +99,28 @@ public final class PackedBody {
         return jsonBytes;
     }
 
+    /** Whether it has only blocks, which are not wastefully small, and in which each id surely has its one {@link ClickIds packed form}. */
+    public boolean mayKeepBlocks() {
+        return mayBeKept && blocks > 0 && items >= blocks * FEWEST_KEPT_ROWS;
+    }
+
+    /** Joined as a log has them, if they {@link #mayKeepBlocks may be kept}. */
+    public byte[] blocks() {
+        ByteWriter joined = new ByteWriter(blockBytes);
+        AttemptBlock block = new AttemptBlock(bytes, HEAD_BYTES);
+        while (block.end() < end) {
+            block.open(block.end() + 1 + (bytes[block.end()] == BLOCK ? 0 : ClickRow.CURRENCY_BYTES));
+            joined.write(bytes, block.start(), block.end() - block.start());
+        }
+        return joined.array();
+    }
+
     /**
-     * Nothing may be stored until this has returned.
+     * Tells whether it has read all. Nothing may be stored until it has.
      *
      * @throws MalformedBodyException if the items are not those that the sender had before it packed them
      */
-    public void read(Items into) {
+    public boolean read(Items into) {
         Reading reading = new Reading(into);
         for (ByteReader in = new ByteReader(bytes, HEAD_BYTES, end); in.hasMore(); ) {
             int kind = in.readByte();
@@ -105,10 +131,14 @@ public final class PackedBody {
             } else {
                 int currency =
                         kind == BLOCK ? ClickRow.NO_CURRENCY : in.readByte() | in.readByte() << 8 | in.readByte() << 16;
-                in.seek(reading.readBlock(in.position(), currency));
+                if (!reading.readBlock(in.position(), currency)) {
+                    return false;
+                }
+                in.seek(reading.block.end());
             }
         }
         require(reading.digest == (long) AttemptBlock.WORDS.get(bytes, 1), "its items don't have its digest");
+        return true;
     }
 
     /** Its items, as lines of JSON. */
@@ -117,9 +147,10 @@ public final class PackedBody {
         ByteWriter lines = new ByteWriter(0);
         read(new Items() {
             @Override
-            public void click(ClickRow row, long digest) {
+            public boolean click(ClickRow row, long digest) {
                 row.writeJson(lines);
                 lines.writeByte('\n');
+                return true;
             }
 
             @Override
@@ -131,14 +162,14 @@ public final class PackedBody {
         return new String(lines.array(), 0, lines.size(), UTF_8);
     }
 
-    /** What a click adds to the body's digest. */
+    /** What a click adds to the body's digest. It is mixed again: the same high bit, flipped in many rows, often cancels in a weighted sum. */
     static long termOfClick(int index, long digest, int currency) {
-        return Digests.weight(index)
-                * (digest + (currency == ClickRow.NO_CURRENCY ? 0 : Digests.ofValue(CURRENCY_CODE, currency)));
+        return Digests.ofValue(
+                index, digest + (currency == ClickRow.NO_CURRENCY ? 0 : Digests.ofValue(CURRENCY_CODE, currency)));
     }
 
     static long termOfJson(int index, byte[] json, int start, int length) {
-        return Digests.weight(index) * Digests.ofValue(JSON_CODE, Digests.code(json, start, length));
+        return Digests.ofValue(index, Digests.ofValue(JSON_CODE, Digests.code(json, start, length)));
     }
 
     private final class Reading {
@@ -151,7 +182,7 @@ public final class PackedBody {
         private final int[] idStarts = new int[mostBlockRows];
         private final int[] idLengths = new int[mostBlockRows];
         private final int[] sourceLengths = new int[mostBlockRows];
-        private final ByteWriter texts = new ByteWriter(mostBlockRows * 2 * ClickIds.UUID_LENGTH);
+        private final ByteWriter texts = new ByteWriter(mostBlockRows * USUAL_TEXT_BYTES);
         private final ClickRow row = new ClickRow();
         private int index;
         private long digest;
@@ -165,8 +196,7 @@ public final class PackedBody {
             into.json(start, start + length);
         }
 
-        /** Tells where it ends. */
-        int readBlock(int start, int currency) {
+        boolean readBlock(int start, int currency) {
             block.open(start);
             int rows = block.rows();
             block.readValues(AttemptBlock.ADVERTISER_ID, 0, rows, advertiserIds, 0);
@@ -190,11 +220,13 @@ public final class PackedBody {
                 row.costMicros = costsMicros[i];
                 long ofRow = row.digest();
                 digest += termOfClick(index++, ofRow, currency);
-                into.click(row, ofRow);
+                if (!into.click(row, ofRow)) {
+                    return false;
+                }
                 idStart += idLengths[i];
                 sourceStart += Math.max(0, sourceLengths[i]);
             }
-            return block.end();
+            return true;
         }
 
         /** Every id becomes text, so it can't matter how a sender has packed a UUID. */

@@ -39,14 +39,26 @@ final class ClickPart extends Part {
         this.clicks = clicks;
     }
 
-    static StoreAttempts join(List<ClickPart> parts) {
+    /** All of a request, in its sender's blocks. */
+    ClickPart(StoreAttempts checked) {
+        super(checked.count());
+        for (int index = 0; index < checked.count(); index++) {
+            addIndex(index);
+        }
+        message = checked;
+        bytes = new AttemptRows(checked.rows()).plainBytes();
+    }
 
+    static StoreAttempts join(List<ClickPart> parts) {
+        if (parts.size() == 1 && parts.getFirst().clicks == null) {
+            return parts.getFirst().message();
+        }
         // A packer that fails halfway must not give its rows to the next message.
         AttemptPacker packer = requireNonNullElseGet(IDLE_PACKER.getAndSet(null), AttemptPacker::new);
         EntryDigest digest = EntryDigest.NONE;
         int count = 0;
         for (ClickPart part : parts) {
-            digest = digest.followedBy(requireNonNull(part.clicks).packInto(packer, part), count);
+            digest = digest.followedBy(part.packInto(packer), count);
             count += part.items();
         }
         StoreAttempts message = new StoreAttempts(packer.finish(), count, digest);
@@ -56,6 +68,14 @@ final class ClickPart extends Part {
             part.message = message;
         }
         return message;
+    }
+
+    private EntryDigest packInto(AttemptPacker packer) {
+        if (clicks != null) {
+            return clicks.packInto(packer, this);
+        }
+        packer.addBlocks(message().rows());
+        return message().digest();
     }
 
     /** Packs it by itself, as rows of a backfill. */

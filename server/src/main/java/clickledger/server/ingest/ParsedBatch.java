@@ -80,6 +80,16 @@ final class ParsedBatch<P extends ItemGroup> {
         items++;
     }
 
+    /** In place of {@link #add}, for a request that is one part. */
+    void addWhole(int shard, P part) {
+        parts.add(new Routed<>(shard, part, null));
+        items = part.items();
+    }
+
+    ShardMap map() {
+        return map;
+    }
+
     static Problem tooManyItems(int maxItems) {
         return Problem.tooLarge("the request has more than the limit of " + maxItems + " items");
     }

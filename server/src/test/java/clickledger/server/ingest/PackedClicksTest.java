@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.blocks.AttemptBlock;
 import clickledger.blocks.AttemptPacker;
 import clickledger.blocks.ByteWriter;
+import clickledger.blocks.ClickIds;
 import clickledger.blocks.ClickRow;
 import clickledger.blocks.MalformedBodyException;
 import clickledger.blocks.PackedBody;
 import clickledger.blocks.PackedBodyWriter;
+import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.server.http.FakeCluster;
@@ -21,6 +24,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +33,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -150,15 +155,85 @@ class PackedClicksTest {
         assertThat(read).isGreaterThan(10_000);
     }
 
+    /** Most of these could go on as they are, and so their damage would reach a log. */
+    @Test
+    void theSameHoldsForTheLargeBodiesOfOneShard() {
+        int kept = 0;
+        for (int round = 0; round < 8000 * ROUNDS; round++) {
+            byte[] whole = pack(ofOneShard(round % 50 == 0 ? 600 : 40));
+            byte[] body = round % 10 == 0 ? whole : damage(whole);
+            ByteWriter json = new ByteWriter(0);
+            if (sign(body, json)) {
+                assertThat(Parsed.ofPacked(body)).isEqualTo(Parsed.of(json.toArray(), BodyFormat.NDJSON));
+                PackedBody read = new PackedBody(body, body.length, 1000);
+                kept += read.mayKeepBlocks()
+                                && Parsed.messagesOf(body).stream()
+                                        .anyMatch(message -> Arrays.equals(message.rows(), read.blocks()))
+                        ? 1
+                        : 0;
+            }
+        }
+        assertThat(kept).isGreaterThan(1000);
+    }
+
+    @Test
+    void keptBlocksShareAMessageWithParsedClicks() {
+        List<ClickPart> parts = new ArrayList<>();
+        List<Item> all = new ArrayList<>();
+        for (int size : new int[] {3, 300, 40, 5, 64}) {
+            List<Item> items = Stream.generate(() -> ofOneShard(size))
+                    .filter(some -> Parsed.ofPacked(pack(some)).faults().isEmpty())
+                    .findFirst()
+                    .orElseThrow();
+            all.addAll(items);
+            parts.add(Parsed.unpack(pack(items)).parts().getFirst().part());
+        }
+        StoreAttempts message = ClickPart.join(parts);
+
+        List<Attempt> sent = new ArrayList<>();
+        for (AttemptRows row = new AttemptRows(message.rows()); row.next(); ) {
+            sent.add(row.toAttempt());
+        }
+        assertThat(sent)
+                .containsExactlyElementsOf(
+                        Parsed.of(lines(all), BodyFormat.NDJSON).attempts().values());
+        assertThat(message.digest()).isEqualTo(EntryDigest.of(new AttemptRows(message.rows())));
+    }
+
+    private List<Item> ofOneShard(int clicks) {
+        return Stream.generate(() -> click(2000))
+                .filter(click -> Parsed.MAP
+                                .clickShardOfKey(ClickIds.key(click.row().texts, 0, click.row().idLength))
+                                .index()
+                        == 1)
+                .<Item>map(click -> click)
+                .limit(clicks)
+                .toList();
+    }
+
     @Test
     void aUuidThatIsPackedAsTextIsStoredAsAnyOther() {
         AttemptPacker packer = new AttemptPacker();
-        packer.add(((char) UUID_TEXT.length() + UUID_TEXT).getBytes(UTF_8), 0, 17, 4211, NOW_MS, 250_000, 0, -1);
+        for (int copy = 0; copy < 100; copy++) {
+            packer.add(((char) UUID_TEXT.length() + UUID_TEXT).getBytes(UTF_8), 0, 17, 4211, NOW_MS, 250_000, 0, -1);
+        }
         byte[] body = withBlock(packer.finish());
         assertThat(sign(body, new ByteWriter(0))).isTrue();
 
+        Attempt attempt = new Attempt(UUID_TEXT, 17, 4211, NOW_MS, 250_000, null);
         assertThat(Parsed.messagesOf(body).getFirst().rows())
-                .isEqualTo(AttemptRows.pack(List.of(new Attempt(UUID_TEXT, 17, 4211, NOW_MS, 250_000, null))));
+                .isEqualTo(AttemptRows.pack(Collections.nCopies(100, attempt)));
+    }
+
+    @Test
+    void theDigestNoticesAHighBitThatIsWrongInAWholeColumn() {
+        for (int round = 0; round < 200; round++) {
+            List<Click> clicks = Stream.generate(() -> click(2000)).limit(4).toList();
+            byte[] head = Arrays.copyOf(pack(List.copyOf(clicks)), HEAD_BYTES);
+            clicks.forEach(click -> click.numbers[0] ^= 1L << 62);
+
+            assertThat(Arrays.copyOf(pack(List.copyOf(clicks)), HEAD_BYTES)).isNotEqualTo(head);
+        }
     }
 
     @Test
@@ -194,7 +269,7 @@ class PackedClicksTest {
 
         assertThat(HexFormat.of().formatHex(pack(List.of(click))))
                 .isEqualTo(
-                        "011252173c166c78f600000406001100f3200080a0f1c2b1340090a10f0007007075622d383803632d3100000000");
+                        "01766de914afc1c68400000406001100f3200080a0f1c2b1340090a10f0007007075622d383803632d3100000000");
     }
 
     @Test
@@ -244,10 +319,11 @@ class PackedClicksTest {
         try {
             new PackedBody(body, body.length, 1000).read(new PackedBody.Items() {
                 @Override
-                public void click(ClickRow row, long digest) {
+                public boolean click(ClickRow row, long digest) {
                     again.add(row);
                     row.writeJson(json);
                     json.writeByte('\n');
+                    return true;
                 }
 
                 @Override

@@ -18,12 +18,14 @@ import java.util.TreeMap;
 
 /** What the parser made of a body of clicks, by position. */
 record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int items) {
+    static final ShardMap MAP = ShardMap.initial(3, 1);
+
     static Parsed of(String body, BodyFormat format) {
         return of(body.getBytes(UTF_8), format);
     }
 
     static Parsed of(byte[] body, BodyFormat format) {
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader(), ShardMap.initial(3, 1), body.length);
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader(), MAP, body.length);
         BatchParser.parse(inUsedArray(body), format, batch);
         return of(batch);
     }
@@ -38,10 +40,10 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
                 .toList();
     }
 
-    private static ParsedBatch<ClickPart> unpack(byte[] packed) {
+    static ParsedBatch<ClickPart> unpack(byte[] packed) {
         ClickReader reader = reader();
         ItemBody body = reader.open(inUsedArray(packed), PackedBody.MEDIA_TYPE);
-        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader, ShardMap.initial(3, 1), body.jsonBytes());
+        ParsedBatch<ClickPart> batch = new ParsedBatch<>(reader, MAP, body.jsonBytes());
         body.readInto(batch);
         return batch;
     }
@@ -65,6 +67,7 @@ record Parsed(Map<Integer, Attempt> attempts, Map<Integer, String> faults, int i
             AttemptRows rows = new AttemptRows(message.rows());
             assertThat(message.digest()).isEqualTo(EntryDigest.of(rows.again()));
             for (int item = 0; rows.next(); item++) {
+                assertThat(MAP.clickShardOf(rows.toAttempt().clickId()).index()).isEqualTo(routed.shard());
                 parsed.attempts.put(routed.part().indexOf(item), rows.toAttempt());
             }
         }

@@ -1,10 +1,10 @@
 package clickledger.server.ingest;
 
-import clickledger.core.model.Attempt;
-import clickledger.blocks.PackedBodyWriter;
-import clickledger.blocks.PackedBody;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.PackedBody;
+import clickledger.blocks.PackedBodyWriter;
+import clickledger.core.model.Attempt;
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;
 import com.sun.management.ThreadMXBean;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * Prints what a click costs from its JSON to its shard's message, on one thread. Each argument is a shape of traffic, made of any of the
- * words usual, rfc3339, longids, longsources, wide, quoted, array, spaces, extra, mixed, single, large and packed.
+ * words usual, rfc3339, longids, longsources, wide, quoted, array, spaces, extra, mixed, single, large, routed and packed.
  */
 final class ParserBenchmark {
     /** Of one round of messages. With ten times as many they have left the caches before they are packed. */
@@ -43,7 +43,9 @@ final class ParserBenchmark {
             List<Bytes> bodies = Stream.generate(() -> body(shape, items, random))
                     .limit(CLICKS / items)
                     .toList();
-            String format = shape.contains("packed") ? PackedBody.MEDIA_TYPE : shape.contains("array") ? "application/json" : "application/x-ndjson";
+            String format = shape.contains("packed")
+                    ? PackedBody.MEDIA_TYPE
+                    : shape.contains("array") ? "application/json" : "application/x-ndjson";
             double[] ns = new double[ROUNDS];
             for (int round = 0; round < ROUNDS; round++) {
                 long start = thread.getCurrentThreadCpuTime();
@@ -58,7 +60,12 @@ final class ParserBenchmark {
             allocated = thread.getCurrentThreadAllocatedBytes() - allocated;
             System.out.printf(
                     "%-24s %4.0f ns (least %3.0f), %5.1f bytes sent for %5.1f taken, %d allocated%n",
-                    shape, ns[ROUNDS / 2], ns[0], bytes / CLICKS, bodies.stream().mapToDouble(Bytes::length).sum() / CLICKS, allocated / CLICKS);
+                    shape,
+                    ns[ROUNDS / 2],
+                    ns[0],
+                    bytes / CLICKS,
+                    bodies.stream().mapToDouble(Bytes::length).sum() / CLICKS,
+                    allocated / CLICKS);
         }
     }
 
@@ -75,13 +82,17 @@ final class ParserBenchmark {
             batch.parts().forEach(routed -> parts.get(routed.shard()).add(routed.part()));
         }
         return parts.stream()
+                .filter(some -> !some.isEmpty())
                 .mapToLong(some -> ClickPart.join(some).rows().length)
                 .sum();
     }
 
     private static Bytes body(String shape, int items, SplittableRandom random) {
-        List<String> clicks =
-                Stream.generate(() -> click(shape, random)).limit(items).toList();
+        List<String> clicks = Stream.generate(() -> click(shape, random))
+                .filter(click -> !shape.contains("routed")
+                        || MAP.clickShardOf(click.split("\"", -1)[3]).index() == 0)
+                .limit(items)
+                .toList();
         if (shape.contains("packed")) {
             return Bytes.of(pack(clicks));
         }
@@ -91,7 +102,9 @@ final class ParserBenchmark {
 
     private static byte[] pack(List<String> clicks) {
         PackedBodyWriter packed = new PackedBodyWriter(clicks.size());
-        for (Attempt click : Parsed.of(String.join("\n", clicks), BodyFormat.NDJSON).attempts().values()) {
+        for (Attempt click : Parsed.of(String.join("\n", clicks), BodyFormat.NDJSON)
+                .attempts()
+                .values()) {
             long[] numbers = {click.advertiserId(), click.adId(), click.eventTimeMs(), click.costMicros()};
             packed.add(new PackedClicksTest.Click(click.clickId(), numbers, click.source(), null).row());
         }
