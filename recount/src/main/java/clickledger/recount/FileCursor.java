@@ -93,6 +93,20 @@ final class FileCursor implements AutoCloseable {
         return Objects.requireNonNull(find(name), name);
     }
 
+    /** A {@code Long} or a {@code String}. A column that the file lacks is null throughout. */
+    @Nullable
+    Object value(String name, long row) {
+        ColumnCursor column = find(name);
+        if (column == null) {
+            return null;
+        }
+        int place = column.seek(Math.toIntExact(row), rows());
+        if (column.isNull(place)) {
+            return null;
+        }
+        return column.isText ? column.text(place) : Long.valueOf(column.values[place]);
+    }
+
     List<RowGroup> groups() {
         return footer.getRow_groups();
     }

@@ -69,6 +69,8 @@ final class GatheredRows implements AutoCloseable {
 
     private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
 
+    private static final int ROWS_A_FETCH = 256;
+
     private final List<NotedFile> files;
     private final int size;
 
@@ -79,6 +81,11 @@ final class GatheredRows implements AutoCloseable {
     private final MemorySegment rows;
     private final MemorySegment[] chunks;
     private final AtomicInteger chunksTaken = new AtomicInteger();
+    private int fetchedEnd;
+
+    /** Written so that the compiler keeps the reads that fetch cache lines. */
+    @SuppressWarnings("UnusedVariable")
+    private long fetched;
 
     /** @throws NotedSlice.TooLargeException now or later, if it needs more than so many bytes */
     @SuppressWarnings("MustBeClosedChecker") // Its own close does.
@@ -146,6 +153,19 @@ final class GatheredRows implements AutoCloseable {
             return text(number, field);
         }
         return get(number, field) == NULL ? null : get(number, field);
+    }
+
+    /** Call it before the texts of rising rows are read. In a loop with nothing else to do, their cache misses overlap. */
+    void fetchTexts(int number) {
+        if (number >= fetchedEnd || number < fetchedEnd - ROWS_A_FETCH) {
+            fetchedEnd = Math.min(size, number + ROWS_A_FETCH);
+            long sum = 0;
+            for (int row = number; row < fetchedEnd; row++) {
+                long id = get(row, Field.ID);
+                sum += chunk(id).get(JAVA_BYTE, start(id)) + chunk(id).get(JAVA_BYTE, start(id) + length(id));
+            }
+            fetched = sum;
+        }
     }
 
     boolean haveOneId(int number, int other) {

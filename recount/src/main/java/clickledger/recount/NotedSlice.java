@@ -24,7 +24,7 @@ final class NotedSlice {
         }
     }
 
-    /** A filter of so many keys stays in a core's cache. */
+    /** Each search opens every note, and has filters of 8 bytes a key. */
     private static final int KEYS_A_SEARCH = 1 << 20;
 
     private static final int EARLIER_KEYS_A_KEY = 128;
@@ -41,6 +41,7 @@ final class NotedSlice {
     private final Map<SegmentFiles.File, FileContents> contents = new ConcurrentHashMap<>();
     private final PeriodSums gross = new PeriodSums();
     private final Map<Kind, Path> left = new EnumMap<>(Kind.class);
+    private long rowsLeft;
 
     /** @param maxBytes for the gathered rows */
     NotedSlice(
@@ -98,6 +99,10 @@ final class NotedSlice {
     /** A Parquet file for each kind that has rows for the SQL, with their segments' numbers. */
     Map<Kind, Path> left() {
         return left;
+    }
+
+    long rowsLeft() {
+        return rowsLeft;
     }
 
     private List<RepeatSearch.Found> search() {
@@ -186,7 +191,9 @@ final class NotedSlice {
                         into.accept(values);
                     }
                 }));
-        if (database.number("SELECT count(*) FROM left_rows") > 0) {
+        long count = database.number("SELECT count(*) FROM left_rows");
+        rowsLeft += count;
+        if (count > 0) {
             database.execute("COPY left_rows TO " + Database.literal(path) + " (FORMAT parquet)");
             left.put(kind, path);
         }

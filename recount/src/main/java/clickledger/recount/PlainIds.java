@@ -122,6 +122,7 @@ final class PlainIds {
     }
 
     private void findClickAndVerdict(int first, int end) {
+        rows.fetchTexts(first);
         click = NONE;
         verdict = NONE;
         for (int row = first; row < end; row++) {

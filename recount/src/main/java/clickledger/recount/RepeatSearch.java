@@ -3,7 +3,10 @@ package clickledger.recount;
 import clickledger.recount.NotedFile.Role;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /**
@@ -23,6 +26,8 @@ final class RepeatSearch {
     /** In a place. Its key counts even if no other row has it. */
     private static final long ACTS = Long.MIN_VALUE;
 
+    private static final int PRINTS_A_BATCH = 2 << 20;
+
     private final List<NotedFile> files;
     private final int firstPart;
     private final int endPart;
@@ -34,6 +39,9 @@ final class RepeatSearch {
 
     private final long[] again;
     private final ByteBuffer buffer;
+
+    /** Those of several files, so that one part of a filter meets many while it is in the cache. */
+    private final int[] prints;
 
     /** A key above its number in {@link #places}. */
     private long[] candidates = new long[1024];
@@ -51,63 +59,94 @@ final class RepeatSearch {
         wordBits = Long.SIZE - Long.numberOfLeadingZeros(keys / Note.PARTS / 4 + 16);
         seen = new long[(endPart - firstPart) << wordBits];
         again = new long[seen.length];
-        buffer = Note.buffer(files.stream()
-                .mapToInt(file -> file.note().starts()[endPart] - file.note().starts()[firstPart])
-                .max()
-                .orElse(0));
+        IntSummaryStatistics sizes =
+                files.stream().mapToInt(file -> sizeOf(file.note())).summaryStatistics();
+        buffer = Note.buffer(Math.max(0, sizes.getMax()));
+        prints = new int[Math.max(sizes.getMax(), (int) Math.min(sizes.getSum(), PRINTS_A_BATCH))];
+    }
+
+    /** One file's share of {@link #prints}. */
+    private static final class Run {
+        int[] starts = {};
+
+        /** From an entry of its note to its place in the batch. */
+        int shift;
+
+        /** Of the batch's first print, if it were this file's. */
+        long place;
+
+        /** All bits, if each of its keys may count by itself. */
+        long mayAct;
+
+        /** By place in the batch, if only those act. */
+        final BitSet backfilled = new BitSet();
     }
 
     private interface Step {
-        /** @param place that of the first print */
-        void take(int part, int from, int end, long place);
+        void take(Run run, int part, int from, int end);
     }
 
     Found find() throws IOException {
-        for (int file = 0; file < files.size(); file++) {
-            Role role = files.get(file).role();
-            if (role != Role.EARLIER) {
-                long always = role == Role.ACTING || files.get(file).note().hasBackfilled() ? -1 : 0;
-                each(file, (part, from, end, _) -> mark(part, from, end, always));
-            }
-        }
-        for (int file = 0; file < files.size(); file++) {
-            if (files.get(file).role() == Role.EARLIER) {
-                each(file, (part, from, end, place) -> pick(seen, part, from, end, place));
-            }
-        }
+        each(false, (run, part, from, end) -> mark(part, from, end, run.mayAct));
+        each(true, (run, part, from, end) -> pick(seen, run, part, from, end));
         int earlier = count;
-        for (int file = 0; file < files.size(); file++) {
-            if (files.get(file).role() != Role.EARLIER) {
-                int first = count;
-                each(file, (part, from, end, place) -> pick(again, part, from, end, place));
-                markActing(files.get(file), first);
-            }
-        }
+        each(false, (run, part, from, end) -> pick(again, run, part, from, end));
         return groups(earlier);
     }
 
-    private void each(int file, Step step) throws IOException {
-        Note note = files.get(file).note();
-        int first = note.starts()[firstPart];
-        if (first < note.starts()[endPart]) {
-            try (Note.Reader reader = note.new Reader(buffer)) {
-                var _ = reader.prints(firstPart, endPart);
-            }
-            for (int part = firstPart; part < endPart; part++) {
-                step.take(
-                        part,
-                        note.starts()[part] - first,
-                        note.starts()[part + 1] - first,
-                        (long) file << Integer.SIZE | first);
+    private int sizeOf(Note note) {
+        return note.starts()[endPart] - note.starts()[firstPart];
+    }
+
+    private void each(boolean earlier, Step step) throws IOException {
+        List<Run> batch = new ArrayList<>();
+        int filled = 0;
+        for (int number = 0; number < files.size(); number++) {
+            int size = sizeOf(files.get(number).note());
+            if (size > 0 && earlier == (files.get(number).role() == Role.EARLIER)) {
+                if (filled + size > prints.length) {
+                    flush(batch, step);
+                    filled = 0;
+                }
+                batch.add(read(number, filled));
+                filled += size;
             }
         }
+        flush(batch, step);
+    }
+
+    private Run read(int number, int at) throws IOException {
+        NotedFile file = files.get(number);
+        Run run = new Run();
+        run.starts = file.note().starts();
+        run.shift = at - run.starts[firstPart];
+        run.place = ((long) number << Integer.SIZE) + (file.role() == Role.ACTING ? ACTS : 0) - run.shift;
+        boolean backfills = file.role() == Role.NEW && file.note().hasBackfilled();
+        run.mayAct = backfills || file.role() == Role.ACTING ? -1 : 0;
+        try (Note.Reader reader = file.note().new Reader(buffer)) {
+            reader.prints(firstPart, endPart).asIntBuffer().get(prints, at, sizeOf(file.note()));
+            for (int part = firstPart, i = at; backfills && part < endPart; part++) {
+                for (int row : reader.rows(part)) {
+                    run.backfilled.set(i++, row < 0);
+                }
+            }
+        }
+        return run;
+    }
+
+    private void flush(List<Run> batch, Step step) {
+        for (int part = firstPart; part < endPart; part++) {
+            for (Run run : batch) {
+                step.take(run, part, run.starts[part] + run.shift, run.starts[part + 1] + run.shift);
+            }
+        }
+        batch.clear();
     }
 
     private void mark(int part, int from, int end, long always) {
         for (int i = from; i < end; i++) {
-            int print = buffer.getInt(Integer.BYTES * i);
-            int word = word(part, print);
-            long mask = mask(print);
+            int word = word(part, prints[i]);
+            long mask = mask(prints[i]);
             if ((mask & ~(seen[word] | always)) == 0) {
                 again[word] |= mask;
             }
@@ -115,13 +154,25 @@ final class RepeatSearch {
         }
     }
 
-    private void pick(long[] filter, int part, int from, int end, long place) {
+    private void pick(long[] filter, Run run, int part, int from, int end) {
+        for (int i = next(filter, part, from, end); i < end; i = next(filter, part, i + 1, end)) {
+            add(part, prints[i], (run.place + i) | (run.backfilled.get(i) ? ACTS : 0));
+        }
+    }
+
+    /** The first print that passes a filter. Nearly all of a search is spent here. */
+    private int next(long[] filter, int part, int from, int end) {
+        int[] batch = prints;
+        int base = (part - firstPart) << wordBits;
+        int shift = Integer.SIZE - wordBits;
         for (int i = from; i < end; i++) {
-            int print = buffer.getInt(Integer.BYTES * i);
-            if ((mask(print) & ~filter[word(part, print)]) == 0) {
-                add(part, print, place + i);
+            int print = batch[i];
+            long word = filter[base + (print >>> shift)];
+            if ((word >>> print & word >>> (print >>> 6) & word >>> (print >>> 12) & 1) != 0) {
+                return i;
             }
         }
+        return end;
     }
 
     private void add(int part, int print, long place) {
@@ -135,23 +186,6 @@ final class RepeatSearch {
         again[word(part, print)] |= mask(print);
         candidates[count] = ((long) part << Integer.SIZE | Integer.toUnsignedLong(print)) << NUMBER_BITS | count;
         places[count++] = place;
-    }
-
-    private void markActing(NotedFile file, int first) throws IOException {
-        if (file.role() == Role.ACTING) {
-            for (int i = first; i < count; i++) {
-                places[i] |= ACTS;
-            }
-        } else if (file.note().hasBackfilled()) {
-            // All its entries are candidates.
-            try (Note.Reader reader = file.note().new Reader(buffer)) {
-                for (int part = firstPart, i = first; part < endPart; part++) {
-                    for (int row : reader.rows(part)) {
-                        places[i++] |= row < 0 ? ACTS : 0;
-                    }
-                }
-            }
-        }
     }
 
     /** @param earlier how many candidates are of earlier files. They have the first numbers */

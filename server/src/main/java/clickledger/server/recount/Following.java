@@ -2,6 +2,7 @@ package clickledger.server.recount;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides when a quick recount takes its next slice. Large slices cost less, and small ones leave less for the cut. So it waits for a
@@ -28,6 +30,9 @@ final class Following {
 
     /** Fewer take no time at the cut. */
     private static final long LEAST_ROWS = 100_000;
+
+    /** The void of an old click costs as much as so many attempts. */
+    private static final int ROWS_A_VERDICT = 50;
 
     /** A slice by the SQL costs a third of the whole, so it takes two or three in all. */
     private static final int SQL_PATIENCE = 16;
@@ -96,7 +101,11 @@ final class Following {
         long rows = waiting.stream()
                 .mapToLong(segment -> segment.endPosition() - segment.firstPosition())
                 .sum();
-        if (heldThroughMs <= from.throughMs() || rows < Math.min(LEAST_ROWS, rowsASlice)) {
+        long verdicts = waiting.stream()
+                .flatMap(segment -> Stream.ofNullable(segment.verdicts()))
+                .mapToLong(ArchiveFile::rows)
+                .sum();
+        if (heldThroughMs <= from.throughMs() || rows + ROWS_A_VERDICT * verdicts < Math.min(LEAST_ROWS, rowsASlice)) {
             return false;
         }
         long spanMs =
