@@ -236,7 +236,7 @@ final class Faults {
         scheduler.after(random.nextInt(IMPAIRMENT_GAP_MS), () -> world.network().impair(node, 0, 0));
     }
 
-    /** It lasts until the network next heals, so that other faults meet its detour. */
+    /** For long enough that other faults meet its detour. */
     private void breakLink() {
         Dice links = dice("broken links");
         int nodes = world.nodes().size();
@@ -247,7 +247,7 @@ final class Faults {
         } else {
             world.network().starveLink(from, to);
         }
-        scheduler.after(links.nextInt(LINK_GAP_MS), world.network()::heal);
+        scheduler.after(links.nextInt(LINK_GAP_MS), () -> world.network().mendLink(from, to));
     }
 
     private void stickLoop() {

@@ -36,7 +36,7 @@ public final class Detours {
     private final Map<Integer, RouteChoice> choices = new TreeMap<>();
     private final Map<Integer, Detour> detours = new ConcurrentHashMap<>();
 
-    /** What was wrong with the direct link. */
+    /** What is wrong with the direct link. */
     public enum Cause {
         SILENT,
         SLOW
@@ -174,6 +174,11 @@ public final class Detours {
         @Override
         public void closeAside() {
             wiring.closeAside(node);
+        }
+
+        @Override
+        public void found(Cause cause) {
+            detours.computeIfPresent(node, (_, detour) -> new Detour(node, detour.via(), cause));
         }
 
         @Override

@@ -25,7 +25,8 @@ final class LinkTrial {
     enum Outcome {
         OPEN,
         PASSED,
-        FAILED
+        SILENT,
+        SLOW
     }
 
     private record Sent(long atMs, Future<?> ping) {}
@@ -48,12 +49,12 @@ final class LinkTrial {
     Outcome look(Gauge detour) {
         looks++;
         if (!isAnswered(handshake)) {
-            return handshake.isDone() ? Outcome.FAILED : Outcome.OPEN;
+            return handshake.isDone() ? Outcome.SILENT : Outcome.OPEN;
         }
         loadedMs += LOOK_MS;
         while (!unanswered.isEmpty() && unanswered.getFirst().ping().isDone()) {
             if (!isAnswered(unanswered.removeFirst().ping())) {
-                return Outcome.FAILED;
+                return Outcome.SLOW;
             }
         }
         long waitMs =
@@ -65,7 +66,7 @@ final class LinkTrial {
         int answerBytes = ballast(detour.receivedBytes() - first.receivedBytes());
         unanswered.add(
                 new Sent(loadedMs, means.pingAside(Wiring.DIRECT, sentBytes, answerBytes, TIMEOUT_MS + distanceMs)));
-        return loadedMs < LONGEST_MS ? Outcome.OPEN : Outcome.FAILED;
+        return loadedMs < LONGEST_MS ? Outcome.OPEN : Outcome.SLOW;
     }
 
     private int ballast(long carriedBytes) {

@@ -64,6 +64,9 @@ final class RouteChoice {
         void closeAside();
 
         void move(int via, Detours.Cause cause, boolean gently);
+
+        /** Why the direct link has failed a trial. */
+        void found(Detours.Cause cause);
     }
 
     private final Means means;
@@ -236,7 +239,8 @@ final class RouteChoice {
         if (outcome == LinkTrial.Outcome.PASSED) {
             restUntilMs = nowMs + REST_AFTER_TRIAL_MS;
             move(DIRECT, Detours.Cause.SLOW, true);
-        } else if (outcome == LinkTrial.Outcome.FAILED) {
+        } else if (outcome != LinkTrial.Outcome.OPEN) {
+            means.found(outcome == LinkTrial.Outcome.SILENT ? Detours.Cause.SILENT : Detours.Cause.SLOW);
             endAside();
         }
     }

@@ -12,14 +12,12 @@ import clickledger.cluster.net.Directory;
 import clickledger.cluster.net.HeldPorts;
 import clickledger.cluster.net.Outflow;
 import clickledger.cluster.net.PeerTransport;
+import clickledger.cluster.net.SelfSigned;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,9 +25,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.KeyStore;
-import java.security.PrivateKey;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -67,9 +62,7 @@ class DownloadTest {
     /** More than the two sockets' buffers can hold. */
     private static final int LARGE = 48 * MIB + 5;
 
-    private record Tls(SslContext server, SslContext client) implements PeerTransport.Tls {}
-
-    private static Tls ownTls;
+    private static PeerTransport.Tls ownTls;
 
     @Parameter
     boolean secure;
@@ -95,38 +88,8 @@ class DownloadTest {
 
     @BeforeAll
     static void makeCertificate(@TempDir Path folder) throws Exception {
-        Path keys = folder.resolve("keys.p12");
-        String keytool =
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-        Process making = new ProcessBuilder(
-                        keytool,
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-alias",
-                        "node",
-                        "-dname",
-                        "CN=node",
-                        "-storepass",
-                        "testing",
-                        "-keystore",
-                        keys.toString())
-                .start();
-        assertThat(making.waitFor()).isZero();
-        char[] password = "testing".toCharArray();
-        KeyStore made = KeyStore.getInstance(keys.toFile(), password);
-        PrivateKey key = (PrivateKey) made.getKey("node", password);
-        X509Certificate own = (X509Certificate) made.getCertificate("node");
-        ownTls = new Tls(
-                SslContextBuilder.forServer(key, own)
-                        .trustManager(own)
-                        .clientAuth(ClientAuth.REQUIRE)
-                        .build(),
-                SslContextBuilder.forClient()
-                        .keyManager(key, own)
-                        .trustManager(own)
-                        .endpointIdentificationAlgorithm(null)
-                        .build());
+        SelfSigned own = SelfSigned.make(folder.resolve("keys.p12"));
+        ownTls = own.trusting(own);
     }
 
     @BeforeEach

@@ -117,6 +117,12 @@ public final class Network {
         starvedLinks.add(new Link(from, to));
     }
 
+    public void mendLink(int from, int to) {
+        scheduler.trace(() -> "the link from node " + from + " to node " + to + " is mended");
+        troubledUntil(starvedLinks.remove(new Link(from, to)) ? STARVED_MS : 0);
+        cutLinks.remove(new Link(from, to));
+    }
+
     /** Heartbeats and votes still pass, but no new connection on the data lane does any better. */
     public void silenceDataLane(int from, int to) {
         scheduler.trace(() -> "no data gets from node " + from + " to node " + to);
