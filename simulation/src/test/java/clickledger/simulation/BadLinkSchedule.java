@@ -2,7 +2,6 @@ package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.BAD_LINKS_ARE_GONE_ROUND;
 
-import clickledger.cluster.net.Detours;
 import clickledger.core.ledger.CountReads.ReadStatus;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
@@ -24,15 +23,15 @@ import java.util.stream.Stream;
 
 /**
  * Breaks links so that any two nodes still have a sound link or a common neighbour. Every node's router sends clicks to every click shard
- * and reads every ledger shard. The days are sealed while the last links are still broken.
+ * and reads every ledger shard. The days are sealed and audited while the last links are still broken.
  */
 final class BadLinkSchedule {
     private static final long STEP_MS = 250;
     private static final long CLICK_GAP_MS = 3000;
     private static final long WATERMARK_GAP_MS = 5000;
 
-    /** If a detour breaks, its node must first mend the routes to the nodes that could take its place. A queue waits out the rest. */
-    private static final int SLACK_AFTER_A_CHANGE = 4;
+    /** The only relay that is left may then lie behind a link that was given up, and is tried last. */
+    private static final int SLACK_AFTER_A_CHANGE = 2;
 
     private static final long BROKEN_MS = 25_000;
     private static final long AT_REST_MS = 8000;
@@ -80,14 +79,13 @@ final class BadLinkSchedule {
         world.network().heal();
         breakLinks();
         work(SLACK_AFTER_A_CHANGE);
-        long endMs = schedule.sealAll();
+        schedule.audit(schedule.sealAll());
 
         world.network().heal();
         scheduler.check(
                 scheduler.runUntil(() -> detours().stream().allMatch(List::isEmpty), RETURN_MS),
                 BAD_LINKS_ARE_GONE_ROUND,
                 () -> "the links have healed, and these detours stay: " + detours());
-        schedule.audit(endMs);
     }
 
     private void breakLinks() {
@@ -123,7 +121,7 @@ final class BadLinkSchedule {
 
     private void work(int slack) {
         long startMs = scheduler.nowMs();
-        List<List<Detours.Detour>> settled = List.of();
+        List<List<String>> settled = List.of();
         while (scheduler.nowMs() < startMs + BROKEN_MS) {
             for (Node node : world.nodes()) {
                 gateway = node;
@@ -136,7 +134,7 @@ final class BadLinkSchedule {
                     checkMoved(new Pair(node.id(), shard), startMs, slack * WATERMARK_GAP_MS);
                 }
             }
-            List<List<Detours.Detour>> before = settled;
+            List<List<String>> before = settled;
             settled = detours();
             scheduler.check(
                     scheduler.nowMs() < startMs + BROKEN_MS - AT_REST_MS || before.equals(settled),
@@ -181,7 +179,11 @@ final class BadLinkSchedule {
         });
     }
 
-    private List<List<Detours.Detour>> detours() {
-        return world.nodes().stream().map(Node::detours).toList();
+    private List<List<String>> detours() {
+        return world.nodes().stream()
+                .map(node -> node.detours().stream()
+                        .map(detour -> node.id() + " to " + detour.to() + " through " + detour.via())
+                        .toList())
+                .toList();
     }
 }

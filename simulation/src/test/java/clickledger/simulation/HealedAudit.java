@@ -23,6 +23,9 @@ import java.util.regex.Pattern;
 record HealedAudit(World world) {
     private static final long POLL_MS = 1000;
 
+    /** The audit has just warmed replicas. The days that they then close belong in the last checkpoint. */
+    private static final long UPKEEP_MS = 3000;
+
     /** A dropped log's last write is kept for 48 h, also where its replica has left. */
     private static final Pattern OF_THE_NODE = Pattern.compile(
             "disk\\.label|arrival|mends|last-word|clock(\\.leaps)?|offloaded|offload-cache/[^/]+|[^/]+/log\\.dropped/\\d+/.*");
@@ -38,6 +41,7 @@ record HealedAudit(World world) {
         // It has passed the SetAsideAudit, and the archive has all that was confirmed.
         new SetAsideOperator(world).discardAll();
         awaitNone(HEALED_IS_HEALTHY, this::problems);
+        world.scheduler().runFor(UPKEEP_MS);
         world.shardMap().allShards().forEach(shard -> new Inspector(world).ask(shard, new SaveCheckpoint()));
         awaitNone(NOTHING_IS_LEFT_OVER, this::leftOvers);
     }

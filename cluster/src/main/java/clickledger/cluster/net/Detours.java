@@ -63,7 +63,7 @@ public final class Detours {
 
     /** Asks a would-be relay to ping that node. */
     @Format(value = "net.ping-onward", since = 5)
-    record PingOnward(int node, Lane lane, long timeoutMs) implements Request<Pong> {}
+    record PingOnward(int node, Lane lane, boolean lastResort, long timeoutMs) implements Request<Pong> {}
 
     /** Starts to watch. */
     public Detours(Transport transport, Wiring wiring, Peers peers, NodeLoop loop) {
@@ -107,19 +107,29 @@ public final class Detours {
         }
     }
 
-    /** A relay's own detour is of no use to others, since a {@link Relay} goes straight on. */
     private CompletableFuture<Pong> pingOnward(PingOnward asked) {
-        return hasSoundLink(asked.node(), asked.lane())
-                ? transport.call(asked.node(), new Ping(asked.lane()), asked.timeoutMs())
+        return hasLink(asked.node(), asked.lane(), asked.lastResort())
+                ? callDirectly(asked.node(), new Ping(asked.lane()), asked.timeoutMs())
                 : CompletableFuture.failedFuture(new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "node " + peers.self() + " has no sound link to node " + asked.node()));
     }
 
-    private boolean hasSoundLink(int node, Lane lane) {
+    /** A link that was left may have healed since, and be waiting for its trial. */
+    private boolean hasLink(int node, Lane lane, boolean lastResort) {
+        if (detours.containsKey(node)) {
+            return lastResort;
+        }
         Wiring.Gauge gauge = wiring.gauge(node);
         long waitMs = lane == Lane.URGENT ? gauge.urgentWaitMs() : gauge.dataWaitMs();
-        return !detours.containsKey(node) && waitMs < RouteChoice.LATE_MS + peers.distanceMs();
+        return waitMs < RouteChoice.LATE_MS + peers.distanceMs();
+    }
+
+    /** Both legs of a tunnel are direct, whatever the routes are. */
+    private CompletableFuture<Pong> callDirectly(int node, Request<Pong> request, long timeoutMs) {
+        return detours.containsKey(node)
+                ? wiring.callAside(node, DIRECT, request, timeoutMs)
+                : transport.call(node, request, timeoutMs);
     }
 
     private final class MeansFor implements RouteChoice.Means {
@@ -131,21 +141,22 @@ public final class Detours {
 
         /** Each pair of nodes has its own order, so that the load of many links is spread. */
         @Override
-        public List<Integer> relays(boolean anyZone) {
+        public List<Integer> relays(boolean lastResort) {
             List<Member> members = peers.directory().members();
             List<String> ends = members.stream()
                     .filter(member -> member.id() == node || member.id() == peers.self())
                     .map(Member::zone)
                     .toList();
             Predicate<Member> isNearAnEnd = member -> ends.contains(member.zone());
-            boolean takesAny = anyZone || members.stream().allMatch(isNearAnEnd);
+            boolean takesAny = lastResort || members.stream().allMatch(isNearAnEnd);
             Detour present = detours.get(node);
             return members.stream()
                     .filter(member -> takesAny || !isNearAnEnd.test(member))
                     .filter(member -> member.id() != node && member.id() != peers.self())
                     .filter(member -> present == null || member.id() != present.via())
-                    .filter(member -> peers.isUp(member.id()) && hasSoundLink(member.id(), Lane.URGENT))
-                    .sorted(Comparator.comparing(isNearAnEnd::test)
+                    .filter(member -> peers.isUp(member.id()) && hasLink(member.id(), Lane.URGENT, lastResort))
+                    .sorted(Comparator.comparing((Member member) -> detours.containsKey(member.id()))
+                            .thenComparing(isNearAnEnd::test)
                             .thenComparing(member -> peers.avoided().contains(member.id()))
                             .thenComparingLong(member -> placeOf(member.id())))
                     .map(Member::id)
@@ -162,8 +173,8 @@ public final class Detours {
         }
 
         @Override
-        public Future<?> pingThrough(int relay, Lane lane, long timeoutMs) {
-            return transport.call(relay, new PingOnward(node, lane, timeoutMs), timeoutMs);
+        public Future<?> pingThrough(int relay, Lane lane, boolean lastResort, long timeoutMs) {
+            return callDirectly(relay, new PingOnward(node, lane, lastResort, timeoutMs), timeoutMs);
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
  */
 final class LinkTrial {
     private static final long SHORTEST_MS = 3000;
+    private static final long HURRIED_MS = 1000;
     private static final long LONGEST_MS = 8000;
     private static final long TIMEOUT_MS = 1500;
 
@@ -21,6 +22,9 @@ final class LinkTrial {
 
     private static final int MOST_BYTES = 1 << 20;
     private static final double MARGIN = 1.25;
+
+    /** A full detour carries less than is needed, and a short trial builds less of a queue. */
+    private static final double HURRIED_MARGIN = 2.5;
 
     enum Outcome {
         OPEN,
@@ -46,7 +50,8 @@ final class LinkTrial {
         handshake = means.pingAside(Wiring.DIRECT, 0, 0, TIMEOUT_MS + 2 * distanceMs);
     }
 
-    Outcome look(Gauge detour) {
+    /** @param hurried whether the detour has a queue itself */
+    Outcome look(Gauge detour, boolean hurried) {
         looks++;
         if (!isAnswered(handshake)) {
             return handshake.isDone() ? Outcome.SILENT : Outcome.OPEN;
@@ -59,17 +64,18 @@ final class LinkTrial {
         }
         long waitMs =
                 unanswered.isEmpty() ? 0 : loadedMs - unanswered.getFirst().atMs();
-        if (loadedMs >= SHORTEST_MS && waitMs < RouteChoice.LATE_MS + distanceMs) {
+        if (loadedMs >= (hurried ? HURRIED_MS : SHORTEST_MS) && waitMs < RouteChoice.LATE_MS + distanceMs) {
             return Outcome.PASSED;
         }
-        int sentBytes = ballast(detour.sentBytes() - first.sentBytes());
-        int answerBytes = ballast(detour.receivedBytes() - first.receivedBytes());
+        int sentBytes = ballast(detour.sentBytes() - first.sentBytes(), hurried);
+        int answerBytes = ballast(detour.receivedBytes() - first.receivedBytes(), hurried);
         unanswered.add(
                 new Sent(loadedMs, means.pingAside(Wiring.DIRECT, sentBytes, answerBytes, TIMEOUT_MS + distanceMs)));
         return loadedMs < LONGEST_MS ? Outcome.OPEN : Outcome.SLOW;
     }
 
-    private int ballast(long carriedBytes) {
-        return Math.clamp(Math.round(MARGIN * (double) carriedBytes / (double) looks), LEAST_BYTES, MOST_BYTES);
+    private int ballast(long carriedBytes, boolean hurried) {
+        double margin = hurried ? HURRIED_MARGIN : MARGIN;
+        return Math.clamp(Math.round(margin * (double) carriedBytes / (double) looks), LEAST_BYTES, MOST_BYTES);
     }
 }

@@ -49,14 +49,14 @@ final class RouteChoice {
 
     /** What it may ask and do. A future is only ever looked at. */
     interface Means {
-        /** The nodes that may relay, the best first. Unless {@code anyZone}, none whose way may cross the same cable. */
-        List<Integer> relays(boolean anyZone);
+        /** The nodes that may relay, the best first. Only in the {@code lastResort} may their way cross the same cable, or a link that was left. */
+        List<Integer> relays(boolean lastResort);
 
         /** By the present route, behind what waits on that lane. */
         Future<?> ping(Lane lane, long timeoutMs);
 
-        /** Has the relay ping the node, on connections that are in use. */
-        Future<?> pingThrough(int relay, Lane lane, long timeoutMs);
+        /** Has the relay ping the node, if it can on connections that are in use. */
+        Future<?> pingThrough(int relay, Lane lane, boolean lastResort, long timeoutMs);
 
         /** See {@link Wiring#callAside}. */
         Future<?> pingAside(int via, int sentBytes, int answerBytes, long timeoutMs);
@@ -82,7 +82,7 @@ final class RouteChoice {
     private int racesWithoutRival;
     private long nextRaceMs;
     private long nextCopyRaceMs;
-    private long nextTrialMs;
+    private long asideEndedMs;
     private long restMs;
     private long restUntilMs = -RELAPSE_MS;
 
@@ -136,7 +136,7 @@ final class RouteChoice {
             race(queued && !resting ? Lane.DATA : Lane.URGENT, silent, distanceMs);
         }
         if (via != DIRECT && (race == null || !race.runsAside)) {
-            tryDirect(gauge, distanceMs);
+            tryDirect(gauge, queued && !resting, distanceMs);
         }
     }
 
@@ -151,14 +151,15 @@ final class RouteChoice {
         if (begun.runsAside) {
             endAside();
         }
-        for (int relay : nextRelays(silent && racesWithoutRival % 2 == 1)) {
+        boolean lastResort = racesWithoutRival % 2 == 1 && (silent || racesWithoutRival > 1);
+        for (int relay : nextRelays(lastResort)) {
             // The word of a relay has proved too little if its tunnel passed nothing, as when the node refuses this
             // one.
             begun.rivals.put(
                     relay,
                     begun.runsAside && away
                             ? means.pingAside(relay, 0, 0, 2 * timeoutMs)
-                            : means.pingThrough(relay, lane, timeoutMs));
+                            : means.pingThrough(relay, lane, lastResort, timeoutMs));
         }
         // A small ping would cross a link that is lossy or thin, so that is the last resort.
         if (begun.runsAside) {
@@ -183,8 +184,8 @@ final class RouteChoice {
         return means.pingAside(relay, COPY_RACE_BYTES, COPY_RACE_BYTES, COPY_RACE_MS);
     }
 
-    private List<Integer> nextRelays(boolean anyZone) {
-        List<Integer> all = means.relays(anyZone);
+    private List<Integer> nextRelays(boolean lastResort) {
+        List<Integer> all = means.relays(lastResort);
         List<Integer> next = new ArrayList<>();
         for (int i = 0; i < Math.min(RIVALS, all.size()); i++) {
             next.add(all.get(all.size() <= RIVALS ? i : (racesWithoutRival / 2 * RIVALS + i) % all.size()));
@@ -207,7 +208,7 @@ final class RouteChoice {
                 lose(run, answered.getFirst());
             }
         } else if (run.rivals.values().stream().allMatch(Future::isDone)) {
-            away |= run.silent && !run.rivals.isEmpty();
+            away |= run.silent && racesWithoutRival > 0;
             losses = 0;
             end(run, Math.min(LONGEST_PAUSE_MS, LOOK_MS << Math.min(racesWithoutRival++, Byte.SIZE)));
         }
@@ -227,15 +228,14 @@ final class RouteChoice {
             restMs = nowMs < restUntilMs + RELAPSE_MS ? Math.min(LONGEST_REST_MS, 2 * restMs) : FIRST_REST_MS;
             restUntilMs = nowMs + restMs;
             move(winner, run.silent ? Detours.Cause.SILENT : Detours.Cause.SLOW, false);
-            nextTrialMs = restUntilMs;
         }
     }
 
-    private void tryDirect(Gauge gauge, long distanceMs) {
-        if (trial == null && nowMs >= nextTrialMs) {
+    private void tryDirect(Gauge gauge, boolean hurried, long distanceMs) {
+        if (trial == null && nowMs >= Math.max(restUntilMs, asideEndedMs + (hurried ? LATE_MS : TRIAL_GAP_MS))) {
             trial = new LinkTrial(means, gauge, distanceMs);
         }
-        LinkTrial.Outcome outcome = trial == null ? LinkTrial.Outcome.OPEN : trial.look(gauge);
+        LinkTrial.Outcome outcome = trial == null ? LinkTrial.Outcome.OPEN : trial.look(gauge, hurried);
         if (outcome == LinkTrial.Outcome.PASSED) {
             restUntilMs = nowMs + REST_AFTER_TRIAL_MS;
             move(DIRECT, Detours.Cause.SLOW, true);
@@ -261,7 +261,7 @@ final class RouteChoice {
     private void endAside() {
         means.closeAside();
         trial = null;
-        nextTrialMs = Math.max(nextTrialMs, nowMs + TRIAL_GAP_MS);
+        asideEndedMs = nowMs;
         if (race != null && race.lane == Lane.BULK) {
             race = null;
         }

@@ -106,7 +106,7 @@ final class ModelLinks implements RouteChoice.Means {
     }
 
     @Override
-    public List<Integer> relays(boolean anyZone) {
+    public List<Integer> relays(boolean lastResort) {
         return relays.stream().filter(relay -> relay != via()).toList();
     }
 
@@ -117,7 +117,7 @@ final class ModelLinks implements RouteChoice.Means {
     }
 
     @Override
-    public Future<?> pingThrough(int relay, Lane lane, long timeoutMs) {
+    public Future<?> pingThrough(int relay, Lane lane, boolean lastResort, long timeoutMs) {
         onward.add(new Connection(relay, false));
         return onward.getLast().send(SMALL_BYTES, timeoutMs);
     }
