@@ -16,7 +16,7 @@ import javax.net.ssl.SSLException;
 public record SelfSigned(PrivateKey key, X509Certificate certificate) {
     private record Tls(SslContext server, SslContext client) implements PeerTransport.Tls {}
 
-    /** @param keys a file that is not there yet */
+    /** Writes them to a new file. */
     public static SelfSigned make(Path keys) throws Exception {
         String keytool =
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
