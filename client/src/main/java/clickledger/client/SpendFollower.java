@@ -1,13 +1,16 @@
 package clickledger.client;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.JsonParser;
 
 /** Follows each ad's spend on one day. It is for one thread at a time. */
 public final class SpendFollower {
+    private static final long MISSING = Long.MIN_VALUE;
+
     private final FeedReader<AdSpend> feed;
 
     SpendFollower(ClickLedgerClient client, LocalDate day) {
@@ -24,12 +27,26 @@ public final class SpendFollower {
         return feed.catchUp(onPage);
     }
 
-    private static AdSpend adOf(JsonNode ad) {
-        return new AdSpend(
-                Long.parseLong(ad.required("advertiser_id").stringValue()),
-                Long.parseLong(ad.required("ad_id").stringValue()),
-                ad.required("clicks").longValue(),
-                ad.required("voided").longValue(),
-                ad.required("cost_micros").bigIntegerValue());
+    private static AdSpend adOf(JsonParser json) {
+        long advertiserId = 0;
+        long adId = 0;
+        long clicks = MISSING;
+        long voided = MISSING;
+        BigInteger cost = null;
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            switch (name) {
+                case "advertiser_id" -> advertiserId = Long.parseLong(json.getString());
+                case "ad_id" -> adId = Long.parseLong(json.getString());
+                case "clicks" -> clicks = json.getLongValue();
+                case "voided" -> voided = json.getLongValue();
+                case "cost_micros" -> cost = json.getBigIntegerValue();
+                default -> json.skipChildren();
+            }
+        }
+        if (advertiserId == 0 || adId == 0 || clicks == MISSING || voided == MISSING || cost == null) {
+            throw new IllegalArgumentException("a row lacks a field");
+        }
+        return new AdSpend(advertiserId, adId, clicks, voided, cost);
     }
 }

@@ -1,15 +1,19 @@
 package clickledger.server.http;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -21,12 +25,26 @@ import tools.jackson.databind.module.SimpleModule;
 public final class Json {
     public static final String CONTENT_TYPE = "application/json";
 
+    /** A {@code BigInteger} makes its digits slowly, and nearly all fit a long. */
+    public static final ValueSerializer<BigInteger> SUMS = new ValueSerializer<>() {
+        @Override
+        public void serialize(BigInteger sum, JsonGenerator json, SerializationContext context) {
+            if (sum.bitLength() < Long.SIZE) {
+                json.writeNumber(sum.longValue());
+            } else {
+                json.writeNumber(sum);
+            }
+        }
+    };
+
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .addModule(new SimpleModule().addSerializer(Instant.class, new TimeSerializer()))
+            .addModule(new SimpleModule()
+                    .addSerializer(Instant.class, new TimeSerializer())
+                    .addSerializer(BigInteger.class, SUMS))
             .build();
 
     private Json() {}

@@ -57,7 +57,7 @@ final class KeyIndex {
         return low;
     }
 
-    private boolean startsBelow(int slot, Row key) {
+    boolean startsBelow(int slot, Row key) {
         int at = slot * SLOT_BYTES;
         return key.compareKey(
                         slots.getLong(at), slots.getInt(at + HOUR), slots.getLong(at + AD), slots.getInt(at + MINUTE))

@@ -10,7 +10,9 @@ import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.RunSummary;
 import clickledger.core.ledger.store.Selection;
 import clickledger.core.ledger.store.SortedRun;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ final class PackedRun implements SortedRun {
     static final int PUBLISH_BYTES = 28;
 
     private static final int COPY_BYTES = 64 << 10;
+
+    private static final int ADVERTISER_BITS = 1 << 17;
 
     private static final int RECORDED_AT = 8;
     private static final int RECORD_POSITION = 16;
@@ -34,6 +38,9 @@ final class PackedRun implements SortedRun {
     private final SectionedFile file;
     private final RunSummary summary;
     private volatile @Nullable Long fingerprint;
+
+    /** A bit for each advertiser, in a new run of one publish. A dashboard's read meets up to 16 of those, and few have its advertiser. */
+    private volatile @Nullable BitSet advertisers;
 
     PackedRun(CheckedFile file, RunSummary summary) {
         this.file = new SectionedFile(file);
@@ -64,11 +71,16 @@ final class PackedRun implements SortedRun {
     /** Gives every entry, and takes the fingerprint on the way, so that one reading serves all checks and the run's merge. */
     long readBack(Consumer<Row> check) {
         long sum = 0;
+        BitSet seen = summary.publishes() == 1 ? new BitSet(ADVERTISER_BITS) : null;
         for (RowCursor entries = entries(); entries.next(); ) {
             sum += entries.row().fingerprint();
             check.accept(entries.row());
+            if (seen != null) {
+                seen.set(bitOf(entries.row().advertiserId));
+            }
         }
         fingerprint = sum;
+        advertisers = seen;
         return sum;
     }
 
@@ -87,26 +99,48 @@ final class PackedRun implements SortedRun {
 
     @Override
     public void sum(Selection selection, Grouping grouping, Consumer<Row> into) {
+        if (!mayHave(selection.advertiserId())) {
+            return;
+        }
         boolean byAd = grouping == Grouping.BY_AD;
         boolean allAds = selection.adId() == Selection.ALL_ADS;
         boolean wholeRun = selection.hasAllPublishes(summary);
         RowCursor rollUp = byAd ? adHours() : allAds ? advertiserMinutes() : adMinutes();
-        RowCursor entries = entries();
+        TableCursor entries = file.table(ENTRIES);
         int hour = Math.max(selection.firstHour(), Row.hourOf(summary.firstMinute()));
         int lastHour = Math.min(selection.lastHour(), Row.hourOf(summary.lastMinute()));
+        // Most hours are too small to be rolled up, which their entries show. After one that is, the next probably is
+        // too.
+        boolean isLarge = false;
         while (hour <= lastHour) {
-            boolean mayRollUp = wholeRun && (!byAd || selection.hasWholeHour(summary, hour));
-            if (mayRollUp && sumHour(rollUp, byAd ? wholeHour(selection, hour) : selection, hour, into)) {
-                hour++;
-                continue;
+            if (!isLarge) {
+                if (!entries.seek(selection.advertiserId(), hour, selection.adId(), 0)
+                        || entries.row().advertiserId != selection.advertiserId()) {
+                    return;
+                }
+                if (entries.row().hour > hour) {
+                    hour = entries.row().hour;
+                    continue;
+                }
+                isLarge = entries.reachesAnotherBlockBy(
+                        selection.advertiserId(), hour, allAds ? Long.MAX_VALUE : selection.adId());
             }
-            sumHour(entries, selection, hour, into);
-            if (!entries.seek(selection.advertiserId(), hour, selection.adId(), 0)
-                    || entries.row().advertiserId != selection.advertiserId()) {
-                return;
+            boolean mayRollUp = isLarge && wholeRun && (!byAd || selection.hasWholeHour(summary, hour));
+            isLarge = mayRollUp && sumHour(rollUp, byAd ? wholeHour(selection, hour) : selection, hour, into);
+            if (!isLarge) {
+                sumHour(entries, selection, hour, into);
             }
-            hour = Math.max(hour + 1, entries.row().hour);
+            hour++;
         }
+    }
+
+    private boolean mayHave(long advertiserId) {
+        BitSet known = advertisers;
+        return known == null || known.get(bitOf(advertiserId));
+    }
+
+    private static int bitOf(long advertiserId) {
+        return (int) HashCommon.mix(advertiserId) & (ADVERTISER_BITS - 1);
     }
 
     @Override

@@ -71,6 +71,14 @@ final class TableCursor implements RowCursor {
         return row;
     }
 
+    /** Whether the next block begins with this ad's hour, or earlier. If not, at most a block's rows lie between here and its end. */
+    boolean reachesAnotherBlockBy(long advertiserId, int hour, long adId) {
+        target.setKey(advertiserId, hour, adId, Integer.MAX_VALUE);
+        return block + 1 < blocks.size()
+                ? blocks.startsBelow(block + 1, target)
+                : page + 1 < pages.size() && pages.startsBelow(page + 1, target);
+    }
+
     private boolean openNextBlock() {
         if (block + 1 == blocks.size()) {
             if (page + 1 == pages.size()) {

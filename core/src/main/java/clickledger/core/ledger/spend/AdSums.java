@@ -80,10 +80,8 @@ final class AdSums {
                 load(slot).amounts());
     }
 
-    /** In the order of their {@link Place}s. */
-    int compare(int slot, int other) {
-        int order = Long.compare(publish(slot), publish(other));
-        return order != 0 ? order : compareIds(slot, get(other, ADVERTISER), get(other, AD));
+    int compareIds(int slot, int other) {
+        return compareIds(slot, get(other, ADVERTISER), get(other, AD));
     }
 
     int compareIds(int slot, long advertiserId, long adId) {

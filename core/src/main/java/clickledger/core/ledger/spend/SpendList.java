@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,6 +23,11 @@ final class SpendList {
     private final LongArrayList publishes = new LongArrayList();
     private long throughPublish;
 
+    /** The advertiser whose changes are being added, and its first item. */
+    private long lastAdvertiserId;
+
+    private int advertisersFirstItem;
+
     int ads() {
         return sums.size();
     }
@@ -31,8 +37,12 @@ final class SpendList {
         return throughPublish;
     }
 
-    /** Takes a change of later publishes. No page may be read until {@link #order} has been called. */
+    /** Takes a change of later publishes, in the order of advertisers. No page may be read until {@link #order} has been called. */
     void add(long advertiserId, long adId, Sum change) {
+        if (advertiserId != lastAdvertiserId) {
+            orderAds();
+            lastAdvertiserId = advertiserId;
+        }
         int slot = sums.slotOf(advertiserId, adId);
         if (sums.publish(slot) <= throughPublish) {
             slots.add(slot);
@@ -42,14 +52,27 @@ final class SpendList {
 
     /** All changes up to this publish have been added. */
     void order(long publish) {
-        IntArrays.mergeSort(slots.elements(), publishes.size(), slots.size(), sums::compare);
-        for (int item = publishes.size(); item < slots.size(); item++) {
-            publishes.add(sums.publish(slots.getInt(item)));
+        orderAds();
+        int first = publishes.size();
+        int[] byIds = Arrays.copyOfRange(slots.elements(), first, slots.size());
+        long[] keys = new long[byIds.length];
+        Arrays.setAll(keys, rank -> (sums.publish(byIds[rank]) - throughPublish) << Integer.SIZE | rank);
+        Arrays.sort(keys);
+        for (long key : keys) {
+            slots.set(publishes.size(), byIds[(int) key]);
+            publishes.add(throughPublish + (key >>> Integer.SIZE));
         }
         throughPublish = publish;
         if (slots.size() > ads() + ads() / 2) {
             dropStale();
         }
+        advertisersFirstItem = slots.size();
+    }
+
+    /** While their slots are still in the processor's cache. */
+    private void orderAds() {
+        IntArrays.quickSort(slots.elements(), advertisersFirstItem, slots.size(), sums::compareIds);
+        advertisersFirstItem = slots.size();
     }
 
     List<AdSpend> after(Place place, int limit) {

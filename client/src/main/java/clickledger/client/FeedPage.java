@@ -1,0 +1,64 @@
+package clickledger.client;
+
+import clickledger.client.http.Response;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * A page of a list that has no end. It is read as a stream, since a tree of its rows would cost more than the node's whole work.
+ *
+ * @param watermark null unless it has caught up
+ */
+record FeedPage<T>(
+        List<T> rows, String nextCursor, @Nullable Instant watermark) {
+    /**
+     * Reads a node's answer.
+     *
+     * @param row reads the object at whose start the parser stands
+     * @param onMore is given the cursor as soon as it is known that another page follows, which may be before the rows
+     */
+    static <T> FeedPage<T> read(Response response, String field, Function<JsonParser, T> row, Consumer<String> onMore) {
+        if (response.status() != 200) {
+            throw ApiException.of(response);
+        }
+        List<T> rows = null;
+        String cursor = null;
+        Boolean caughtUp = null;
+        String watermark = null;
+        try (JsonParser json = ClientJson.MAPPER.createParser(response.body())) {
+            json.nextToken();
+            boolean told = false;
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                if (json.nextToken() == JsonToken.START_ARRAY && name.equals(field)) {
+                    rows = new ArrayList<>();
+                    while (json.nextToken() != JsonToken.END_ARRAY) {
+                        rows.add(row.apply(json));
+                    }
+                }
+                switch (name) {
+                    case "next_cursor" -> cursor = json.getValueAsString();
+                    case "caught_up" -> caughtUp = json.getBooleanValue();
+                    case "watermark" -> watermark = json.getValueAsString();
+                    default -> json.skipChildren();
+                }
+                if (!told && cursor != null && Boolean.FALSE.equals(caughtUp)) {
+                    told = true;
+                    onMore.accept(cursor);
+                }
+            }
+        } catch (JacksonException | IllegalArgumentException e) {
+            throw ApiException.notFromANode(response, "a page of " + field);
+        }
+        if (rows == null || cursor == null || caughtUp == null || (caughtUp && watermark == null)) {
+            throw ApiException.notFromANode(response, "a page of " + field);
+        }
+        return new FeedPage<>(rows, cursor, caughtUp ? Instant.parse(watermark) : null);
+    }
+}
