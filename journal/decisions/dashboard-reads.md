@@ -75,3 +75,17 @@ The gains in causes and raw clicks are not from these changes: the archive was r
 
 Raw clicks are a scan of the archive, so a full-size day would take about a minute of pages, by extrapolation. A `fraud` entry searches every segment between its clicks and its verdicts,
 which was not timed on a full-size day.
+
+## Toward 10,000 reads a core
+
+That is 100 µs a read, and was missed. A profile of three nodes, at about 300 µs a read of any advertiser's hour, gave a third to the runs. The rest was flat: HTTP, the hop to the leader, and waking four kinds of threads.
+
+Half of the runs' reading went to roll-ups that a small advertiser can't have. A read now looks at the entries first, whose index shows whether the hour is large. A run of one publish keeps a bit for each of its advertisers.
+
+| `LedgerBenchmark DIR read 3000`, median CPU µs, old and new side by side on a busy machine | before | now |
+|---|---|---|
+| Any ad, the last hour | 63, 60 | 46, 40 |
+| Any ad, a day | 86, 85 | 54, 55 |
+
+Over HTTP there is one run each, on four shared cores that lost up to a sixth to their host, beside 20,000 clicks a second: 2,230 reads a second before, and 3,250 now. The CPU a read was too noisy to state.
+Not built: a cache of page indexes, worth about 5% by the profile, and packed requests in place of CBOR, about 4%.

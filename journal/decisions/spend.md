@@ -63,3 +63,18 @@ Single runs on four cores of a busy shared machine. In the first table, three no
   Publishing more often while someone follows would close the gap. It would also let a reader add entries that three replicas compute and keep for ever, which is a cost to clicks, so it was not done.
 - Confirmations were slower during the snapshot under load, with a p99 of 0.2 to 0.8 s against 0.03 to 0.18 s later. The cores were full and the nodes had just started, so the run doesn't tell
   the snapshot's share of that.
+
+## Toward a snapshot in 2 s
+
+That leaves 6.6 ms for each of 300 pages, which follow one another. It has not been shown.
+
+- A page's cursor now comes before its rows. The Java client asks for the next page at once, and reads rows as a stream.
+- Rows are written without reflection, and a sum that fits a long without `BigInteger`.
+- Ordering took 60% of the first summing, since each comparison missed the cache. Each advertiser's ads are now sorted as they are added, and the rest is one sort of longs.
+
+| one run each, on four shared cores that lost much to their host | before | now |
+|---|---|---|
+| The first snapshot of a million ads, `LedgerBenchmark DIR spend 48`, CPU s | 3.7 | 2.9 |
+| 3 million ads over HTTP from three cold nodes: the first and the next three, s | 24, 15, 14, 11 | 16, 13, 10, 10 |
+
+The old code took 5.8 s on the same cores in a quieter minute, so these say little. A page is still a call to each shard and a round trip to the reader. From another region that alone is 300 round trips, which only larger pages would cure.

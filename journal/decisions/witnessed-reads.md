@@ -33,3 +33,8 @@ In the simulation every read of counts is now also made through a random node. `
 ## The client
 
 The Java client read from the leader, which from afar is the slower way again. It now reads through its nearest node if the leader is over 5 ms further.
+
+## Measured
+
+One run of `bench --zones 2,2,1 --round-trip 100,200,250`, with five nodes on four busy cores: the median read took 133, 144 and 247 ms by zone. The old way needs at least 100, 100 and 300, and half a round more under load.
+At 10, 60 and 70 ms the same machine's own delays hid the difference: 73, 59 and 124 ms, against 70, 69 and 127 before.
