@@ -10,6 +10,8 @@ import clickledger.core.backup.Snapshot;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
+import clickledger.core.ledger.budgets.BudgetChange;
+import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
@@ -96,6 +98,28 @@ class BackupContinuityTest {
         outgrowTheSnapshotsLogs();
 
         assertRefused(second, "doesn't continue");
+    }
+
+    @Test
+    void orOnlyBudgetChanges() throws IOException {
+        moveAd(first, 1);
+        backUpIdle(first);
+        outgrowTheSnapshotsLogs();
+        assertRefused(second, "lacks a budget change");
+
+        moveAd(second, 2);
+        assertRefused(second, "lacks a budget change");
+
+        moveAd(first, 2);
+        backUpIdle(first);
+    }
+
+    private static void moveAd(Schedule schedule, long version) {
+        BudgetChange move = new BudgetChange(7, 1, version, new BudgetChange.Membership(3));
+        new Inspector(schedule.world())
+                .ask(
+                        schedule.world().spec().initialMap().ledgerShardOf(7),
+                        BudgetRequests.Store.of("test", List.of(move), false));
     }
 
     @Test
