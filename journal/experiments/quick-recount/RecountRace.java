@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
  * Recounts one UTC day of a stopped node's click shard, and prints each slice's cost and a hash of the result. It needs the recount's
  * class path. Arguments: the shard's files, a working folder, the day, grace in minutes, threads, rounds, and the way: sql, whole (quick, all
  * at the cut) or follow (quick, as the files land). Each round starts with the notes and indexes that the day before leaves.
+ * With -DlastMinutes=N it counts only the end of the day, and keeps all notes.
  */
 public class RecountRace {
     static long cpu, wall, total;
@@ -28,7 +29,7 @@ public class RecountRace {
         ServiceDays days = new ServiceDays(day, LongStream.range(0, ServiceDays.COUNT).mapToObj(back -> startMs - back * DAY_MS).toList());
         long rows = all.stream().filter(s -> s.firstStampMs() >= startMs && s.firstStampMs() < borders.endMs()).mapToLong(SegmentFiles::rows).sum();
         for (int round = 0; round < Integer.parseInt(args[5]); round++) {
-            for (SegmentFiles segment : all) {
+            for (SegmentFiles segment : Long.getLong("lastMinutes") == null ? all : List.<SegmentFiles>of()) {
                 for (SegmentFiles.File file : segment.firstStampMs() >= borders.previousCutMs() ? segment.files() : List.<SegmentFiles.File>of()) {
                     Files.deleteIfExists(work.resolve("notes").resolve(file.sha256() + ".note"));
                 }
@@ -38,7 +39,7 @@ public class RecountRace {
             }
             lap(null);
             total = 0;
-            try (PeriodRecount recount = new PeriodRecount(borders, new ShardShare(0, 1), files::resolve, limits, work, new OldRows.Indexed(work.resolve("index")));
+            try (PeriodRecount recount = new PeriodRecount(borders, new ShardShare(0, 1, List.of(), borders.cutMs() - Long.getLong("lastMinutes", 10_000) * 60_000), files::resolve, limits, work, new OldRows.Indexed(work.resolve("index")));
                     SourceSums sums = new SourceSums(recount, days, limits, work, SourceTable.MAX_ROWS)) {
                 sums.follow();
                 Notes.Room room = Notes.Room.within(limits);
@@ -48,7 +49,7 @@ public class RecountRace {
                 long waiting = 0;
                 for (SegmentFiles next : args[6].equals("follow") ? all : List.<SegmentFiles>of()) {
                     long heldMs = next.firstStampMs();
-                    if (heldMs >= borders.firstStampMs() && heldMs < borders.cutMs()) {
+                    if (heldMs >= recount.throughMs() && heldMs < borders.cutMs()) {
                         if (waiting >= room.rows() || (waiting >= 100_000 && heldMs - recount.throughMs() >= borders.cutMs() - heldMs)) {
                             recount.advance(_ -> all, heldMs);
                             lap("slice of %,d".formatted(waiting));

@@ -70,8 +70,9 @@ final class Following {
         Reached from = last != null && last.period() == request.period()
                 ? last
                 : new Reached(request.period(), calendar.startMs(request.period()), true);
-        CompletableFuture<Reached> step = new ReadManifest(from.throughMs(), calendar.cutMs(from.period()))
-                .allPages(page -> archives.manifest(shard, page))
+        CompletableFuture<Reached> step = CompletableFuture.completedFuture(
+                        new ReadManifest(from.throughMs(), calendar.cutMs(from.period())))
+                .thenCompose(read -> read.allPages(page -> archives.manifest(shard, page)))
                 .orTimeout(MANIFEST_TIMEOUT_S, SECONDS)
                 .thenCompose(manifest ->
                         isDue(from, manifest) ? slice.apply(request) : CompletableFuture.completedFuture(from));

@@ -22,6 +22,7 @@ import clickledger.core.sealing.Recounting.RecountBuckets;
 import clickledger.core.sealing.Recounting.RecountWindows;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.core.sealing.Recounting.Windows;
+import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.EngineException;
 import clickledger.recount.Limits;
 import clickledger.recount.Notes;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,6 +64,9 @@ public final class RecountService implements AutoCloseable {
     private static final int MAX_QUEUED_TASKS = 1024;
     private static final int MAX_DEFAULT_THREADS = 8;
 
+    /** The work under way counts as one. */
+    private static final int FAILURES_WITH_NOTES = 2;
+
     private final ClusterSpec spec;
     private final LocalArchives archives;
     private final Limits limits;
@@ -85,6 +90,9 @@ public final class RecountService implements AutoCloseable {
     private final Map<ShardId, Object> locks = new ConcurrentHashMap<>();
 
     private final EngineFailures failures;
+
+    /** The period whose quick recount has failed for a cause that is neither a file nor the engine. */
+    private final Map<ShardId, Integer> failedWithNotes = new ConcurrentHashMap<>();
 
     /** Deletes what an earlier run left in the scratch folder. */
     public RecountService(ClusterSpec spec, LocalArchives archives, Limits limits, Path scratch) {
@@ -321,6 +329,12 @@ public final class RecountService implements AutoCloseable {
             // The replica was not ready, and the next request goes on from here.
             return new Refusal(Refusal.Code.UNAVAILABLE, String.valueOf(cause.getMessage()));
         }
+        if (work.quick()
+                && !(cause instanceof BrokenArchiveException
+                        || cause instanceof EngineException
+                        || cause instanceof Refusal)) {
+            failedWithNotes.put(shard, period);
+        }
         String outlook = cause instanceof EngineException
                 ? "; it will try "
                         + ifNew.afterFailures(failures.of(shard, period)).plan().name()
@@ -343,7 +357,10 @@ public final class RecountService implements AutoCloseable {
             }
             recount = newRecount(work.shard(), period, null, archives, ifNew);
             recounts.put(work, recount);
-            if (work.quick()) {
+            // Whatever fails only with notes must not stop the seal. A crash counts as the engine's.
+            if (work.quick()
+                    && failures.of(work.shard(), period) <= FAILURES_WITH_NOTES
+                    && !Objects.equals(failedWithNotes.get(work.shard()), period)) {
                 recount.withNotes(notes.of(work.shard()), Notes.Room.within(limits));
             }
         }

@@ -36,6 +36,7 @@ import clickledger.recount.Hashing;
 import clickledger.recount.IndexLenders;
 import clickledger.recount.Limits;
 import clickledger.recount.Plan;
+import clickledger.recount.Scratch;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import clickledger.testkit.KnownIssue;
@@ -185,6 +186,24 @@ class RecountServiceTest {
                         .conflicts())
                 .hasSize(1);
         assertThat(quick).isEqualTo(result());
+    }
+
+    /** Each try with notes would end so, and the seal would wait for ever. */
+    @Test
+    void afterAQuickRecountHasFailedForNoKnownCauseTheSqlAnswersForIt() {
+        archive("a", 1, START_MS);
+        Path notes = scratch.resolve("notes").resolve(SHARD.toString());
+        onOpen = name -> {
+            if (name.startsWith("sources") && Files.exists(notes)) {
+                Scratch.delete(notes);
+                throw new IllegalStateException("a bug");
+            }
+        };
+        assertThatThrownBy(this::quickResult).hasMessageContaining("a bug");
+
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() -> quickResult().partitions().size() == 1);
     }
 
     /** The note of one of yesterday's files is another's, so its checksums hold, and a duplicate is missed. */
