@@ -4,11 +4,15 @@ import clickledger.blocks.ByteWriter;
 import clickledger.core.ledger.budgets.BudgetChange.Kind;
 import clickledger.core.ledger.budgets.BudgetRequests.ReadSpending;
 import clickledger.core.ledger.budgets.BudgetRequests.Spending;
+import clickledger.core.ledger.store.MergedCursor;
+import clickledger.core.ledger.store.RowCursor;
+import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +64,12 @@ public final class Pacing {
     private int targetClosedThrough;
     private boolean isSound = true;
 
+    /** Whether the way to the target is past all advertisers, as after a close or a midnight. Otherwise it is past those with news. */
+    private boolean visitsAll;
+
+    private int visitedClosedThrough = Integer.MIN_VALUE;
+    private long firstMidnightMs;
+
     /** @param stepSize about how many entries one read sums, before it lets others in */
     public Pacing(int mostCampaigns, int stepSize) {
         this.mostCampaigns = mostCampaigns;
@@ -84,6 +94,12 @@ public final class Pacing {
         if (target.equals(done)) {
             target = now;
             lastSummed = 0;
+            visitsAll = !now.equals(done)
+                    && (ledger.closedThrough() != visitedClosedThrough || firstMidnightMs <= now.watermarkMs());
+            if (visitsAll) {
+                visitedClosedThrough = ledger.closedThrough();
+                firstMidnightMs = Long.MAX_VALUE;
+            }
         }
         targetClosedThrough = ledger.closedThrough();
         // A step that fails leaves half-made sums.
@@ -132,6 +148,8 @@ public final class Pacing {
         private final CampaignMeter whole;
         private final CampaignMeter news;
         private final CampaignBilling billing;
+        private final RowCursor newEntries;
+        private boolean hasNewEntries = true;
         private long work;
 
         Step(BudgetBasis ledger) {
@@ -142,16 +160,21 @@ public final class Pacing {
             newMoves = changes.open(Kind.AD, done.changes());
             whole = meter(ledger, 0, ledger.closedChanges());
             news = meter(ledger, done.publish(), done.changes());
+            newEntries = MergedCursor.over(runsAfter(ledger, done.publish()));
             billing = new CampaignBilling(ledger.periods(), ledger.statements(), changes);
+        }
+
+        private List<SortedRun> runsAfter(BudgetBasis ledger, long publish) {
+            return ledger.runs().stream()
+                    .filter(run -> run.summary().lastPublish() > publish
+                            && run.summary().firstPublish() <= target.publish())
+                    .toList();
         }
 
         private CampaignMeter meter(BudgetBasis ledger, long afterPublish, long afterNumber) {
             long throughPublish = target.publish();
             return new CampaignMeter(
-                    ledger.runs().stream()
-                            .filter(run -> run.summary().lastPublish() > afterPublish
-                                    && run.summary().firstPublish() <= throughPublish)
-                            .toList(),
+                    runsAfter(ledger, afterPublish),
                     entry -> {
                         work++;
                         return entry.period > closedThrough
@@ -169,17 +192,31 @@ public final class Pacing {
                 if (work >= stepSize) {
                     return false;
                 }
-                update(id, advertisers.computeIfAbsent(id, _ -> new Advertiser()));
+                Advertiser advertiser = newCampaigns.advertiserAfter(lastSummed) == id
+                        ? advertisers.computeIfAbsent(id, _ -> new Advertiser())
+                        : advertisers.get(id);
+                if (advertiser != null) {
+                    update(id, advertiser);
+                    firstMidnightMs = Math.min(firstMidnightMs, advertiser.firstDayEndMs);
+                }
+                work++;
                 lastSummed = id;
             }
             return true;
         }
 
         private long nextAdvertiser() {
-            Long2ObjectSortedMap<Advertiser> rest =
-                    advertisers.tailMap(lastSummed == Long.MAX_VALUE ? lastSummed : lastSummed + 1);
-            long known = rest.isEmpty() || lastSummed == Long.MAX_VALUE ? ChangeCursor.NONE : rest.firstLongKey();
-            return ChangeCursor.lower(known, newCampaigns.advertiserAfter(lastSummed));
+            if (lastSummed == Long.MAX_VALUE) {
+                return ChangeCursor.NONE;
+            }
+            long next = newCampaigns.advertiserAfter(lastSummed);
+            if (visitsAll) {
+                Long2ObjectSortedMap<Advertiser> rest = advertisers.tailMap(lastSummed + 1);
+                return rest.isEmpty() ? next : ChangeCursor.lower(next, rest.firstLongKey());
+            }
+            next = ChangeCursor.lower(next, newMoves.advertiserAfter(lastSummed));
+            hasNewEntries = hasNewEntries && newEntries.seek(lastSummed + 1, 0, 0, 0);
+            return hasNewEntries ? ChangeCursor.lower(next, newEntries.row().advertiserId) : next;
         }
 
         private void update(long id, Advertiser advertiser) {
