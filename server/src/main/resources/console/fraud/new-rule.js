@@ -1,6 +1,6 @@
 // @ts-check
 import { go, href, path } from "../lib/address.js";
-import { getAll, post, write } from "../lib/api.js";
+import { ApiError, getAll, post, write } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, counted, inCurrency, money } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
@@ -81,8 +81,14 @@ async function allRules(signal) {
  * @param {Api.Criteria} criteria
  * @returns {Promise<Api.Preview>}
  */
-function touchedBy(criteria) {
-  return post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
+async function touchedBy(criteria) {
+  for (;;) {
+    try {
+      return await post("/v1/rules/preview", criteria, AbortSignal.timeout(PREVIEW_TIMEOUT_MS));
+    } catch (error) {
+      if (!(error instanceof ApiError && error.status === 429 && error.message.includes("still running"))) throw error;
+    }
+  }
 }
 
 /**

@@ -8,7 +8,6 @@ import clickledger.cli.files.UnknownColumns;
 import clickledger.cli.files.VerdictFiles;
 import clickledger.cli.files.VerdictFiles.OtherVoids;
 import clickledger.client.ClickLedgerClient;
-import clickledger.core.fraud.RuleRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +31,9 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "void", description = "Void the clicks that files list, or all that match a rule.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VoidCommand implements Callable<Integer> {
+    private static final Duration RULE_TIMEOUT = Duration.ofSeconds(130);
+    private static final Duration PREVIEW_TIMEOUT = Duration.ofHours(6);
+
     @Parameters(
             paramLabel = "FILE",
             description =
@@ -173,15 +175,21 @@ public final class VoidCommand implements Callable<Integer> {
         }
         body.put("reason", reason);
         body.put("public_reason", publicReason);
-        Duration timeout = Duration.ofMillis(RuleRequests.PREVIEW_TIMEOUT_MS).plusSeconds(10);
-        try (ClickLedgerClient client = cluster.client().readTimeout(timeout).open()) {
-            if (rule.apply && !fileOptions.isDryRun()) {
+        if (rule.apply && !fileOptions.isDryRun()) {
+            try (ClickLedgerClient client =
+                    cluster.client().readTimeout(RULE_TIMEOUT).open()) {
                 apply(client, body);
-            } else {
-                output.report(
-                        client.postRepeatable("/v1/rules/preview" + (rule.bySource ? "?group_by=source" : ""), body),
-                        this::printPreview);
             }
+        } else {
+            output.report(preview(rule.bySource ? "?group_by=source" : "", body), this::printPreview);
+        }
+    }
+
+    /** The client asks again for as long as the cluster says that the preview is still running. */
+    private JsonNode preview(String query, Object body) throws IOException {
+        try (ClickLedgerClient client =
+                cluster.client().readTimeout(PREVIEW_TIMEOUT).open()) {
+            return client.postRepeatable("/v1/rules/preview" + query, body);
         }
     }
 
@@ -193,7 +201,7 @@ public final class VoidCommand implements Callable<Integer> {
                 ? rule.get("withdrawn_clicks").longValue() > 0
                 : rule.get("voided_clicks").longValue() > 0;
         if (mayHaveLostVoids) {
-            JsonNode existing = client.postRepeatable("/v1/rules/preview", body).path("existing_rule");
+            JsonNode existing = preview("", body).path("existing_rule");
             if (existing.path("billed_clicks").longValue(0) > 0) {
                 throw new IOException(describe(existing));
             }

@@ -10,9 +10,10 @@ import java.util.function.Function;
 /** The rows of a shard's history whose ids it owns, whoever stored them. So each row is found in one shard. */
 record OwnRows(RowSearch all, KeyRange keys) implements RowSearch {
     @Override
-    public Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+    public Found<StoredAttempt> attempts(
+            ClickFilter filter, Sieve sieve, long fromPosition, long endPosition, int limit) {
         return own(
-                all.attempts(filter, fromPosition, endPosition, limit),
+                all.attempts(filter, sieve, fromPosition, endPosition, limit),
                 row -> row.attempt().clickId());
     }
 

@@ -105,7 +105,7 @@ public final class Search {
     @Format("search.verdict-rows")
     public record VerdictRows(List<VerdictRow> verdicts, long nextPosition) {}
 
-    /** The {@link Burst#bucket} of each click. */
+    /** The {@link Burst#bucket} of each click, and perhaps of other attempts: duplicates, invalid ones, and those of another shard. */
     @Format("search.select-buckets")
     public record SelectBuckets(ClickFilter filter, long fromPosition, long endPosition) implements Request<Buckets> {
         @Override
@@ -182,6 +182,11 @@ public final class Search {
 
         /** A hash below {@link #BUCKETS}, the same on every node. */
         public int bucket() {
+            return bucketOf(source, advertiserId, adId, startMs());
+        }
+
+        static int bucketOf(@Nullable String source, long advertiserId, long adId, long eventTimeMs) {
+            int minute = (int) (eventTimeMs / MINUTE_MS);
             long hash = ((Objects.hashCode(source) * SPREAD + advertiserId) * SPREAD + adId) * SPREAD + minute;
             return (int) Math.unsignedMultiplyHigh(HashCommon.murmurHash3(hash), BUCKETS);
         }

@@ -23,9 +23,11 @@ import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Supplier<KeyRange> keys) {
     /** How many matching rows one request handles. So many costs can't overflow a sum. */
     private static final int ROWS_A_STEP = Search.STEP_BYTES / Search.ATTEMPT_BYTES;
+
+    /** How many rows one request scans for their buckets. */
+    private static final int BUCKETS_A_STEP = Search.STEP_BYTES / 32;
 
     /** A verdict is read with its two reasons, of up to 4 KiB each. */
     private static final int VERDICTS_A_STEP = Search.STEP_BYTES / (9 << 10);
@@ -69,7 +74,7 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
                         .thenApply(_ -> new Search.Withdrawals(
                                 salts.stream().map(shard::withdrawnOf).toList()));
             case Search.SelectClicks select -> run(select.filter(), rows -> clicks(rows, select));
-            case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows, select));
+            case Search.SelectBuckets select -> run(select.filter(), rows -> buckets(rows.all(), select));
             case Search.SumClicks sum ->
                 afterBarrier(sum.filter(), () -> {
                     Predicate<Attempt> isVoid = sum.voidApart() ? voidNow() : _ -> false;
@@ -161,39 +166,53 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
     }
 
     private static Attempts clicks(RowSearch rows, Search.SelectClicks select) {
-        int[] wanted = select.buckets();
         Found<StoredAttempt> found = rows.attempts(
                 select.filter(),
+                sieveOf(select.buckets()),
                 select.fromPosition(),
                 select.endPosition(),
-                wanted == null ? select.limit() : ROWS_A_STEP);
+                select.buckets() == null ? select.limit() : ROWS_A_STEP);
         List<StoredAttempt> clicks = new ArrayList<>();
         for (StoredAttempt row : found.rows()) {
             if (clicks.size() == select.limit()) {
                 return new Attempts(clicks, row.position());
             }
-            if (isClickIn(wanted, row)) {
+            if (row.decision() == Decision.CLICK) {
                 clicks.add(row);
             }
         }
         return new Attempts(clicks, found.nextPosition());
     }
 
+    /** It reads neither ids nor decisions, which take most of a row's time. */
     private static Search.Buckets buckets(RowSearch rows, Search.SelectBuckets select) {
-        Found<StoredAttempt> found =
-                rows.attempts(select.filter(), select.fromPosition(), select.endPosition(), ROWS_A_STEP);
-        return new Search.Buckets(
-                found.rows().stream()
-                        .filter(row -> isClickIn(null, row))
-                        .mapToInt(row -> Burst.of(row.attempt()).bucket())
-                        .toArray(),
-                found.nextPosition());
+        Found<StoredAttempt> first = rows.attempts(select.filter(), select.fromPosition(), select.endPosition(), 1);
+        long from = first.rows().isEmpty()
+                ? first.nextPosition()
+                : first.rows().getFirst().position();
+        IntArrayList buckets = new IntArrayList();
+        RowSearch.Sieve noting = (source, advertiserId, adId, eventTimeMs) -> {
+            buckets.add(Burst.bucketOf(source, advertiserId, adId, eventTimeMs));
+            return false;
+        };
+        long next = rows.attempts(
+                        select.filter(), noting, from, Math.min(select.endPosition(), from + BUCKETS_A_STEP), 1)
+                .nextPosition();
+        return new Search.Buckets(buckets.toIntArray(), next);
     }
 
-    private static boolean isClickIn(int @Nullable [] buckets, StoredAttempt row) {
-        return row.decision() == Decision.CLICK
-                && (buckets == null
-                        || Arrays.binarySearch(buckets, Burst.of(row.attempt()).bucket()) >= 0);
+    private static RowSearch.Sieve sieveOf(int @Nullable [] buckets) {
+        if (buckets == null) {
+            return RowSearch.Sieve.NONE;
+        }
+        // Sparse, so that the test of a row that is not wanted is one guessed branch.
+        int mask = (Integer.highestOneBit(Math.min(buckets.length + 1, Burst.BUCKETS >> 7)) << 7) - 1;
+        BitSet mayBeWanted = new BitSet(mask + 1);
+        Arrays.stream(buckets).forEach(bucket -> mayBeWanted.set(bucket & mask));
+        return (source, advertiserId, adId, eventTimeMs) -> {
+            int bucket = Burst.bucketOf(source, advertiserId, adId, eventTimeMs);
+            return mayBeWanted.get(bucket & mask) && Arrays.binarySearch(buckets, bucket) >= 0;
+        };
     }
 
     private int periodsLate(StoredAttempt click) {
@@ -205,10 +224,11 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
     private static ClickSums sums(
             RowSearch rows, Search.SumClicks sum, Predicate<Attempt> isVoid, ToIntFunction<StoredAttempt> periodsLate) {
         record Key(Burst burst, int periodsLate) {}
-        Found<StoredAttempt> found = rows.attempts(sum.filter(), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
+        Found<StoredAttempt> found =
+                rows.attempts(sum.filter(), sieveOf(sum.buckets()), sum.fromPosition(), sum.endPosition(), ROWS_A_STEP);
         Map<Key, ClickSum> sums = new LinkedHashMap<>();
         for (StoredAttempt row : found.rows()) {
-            if (isClickIn(sum.buckets(), row)) {
+            if (row.decision() == Decision.CLICK) {
                 Burst burst = sum.buckets() != null || sum.bySource()
                         ? Burst.of(row.attempt())
                         : Burst.ofMinute(row.attempt());

@@ -162,7 +162,10 @@ final class BurstCounter {
                         question.from(),
                         question.end(),
                         sum -> startsMs.add(sum.burst().startMs()))
-                .thenCompose(_ -> countHalves(question, new Slice(List.copyOf(startsMs), 0, Burst.BUCKETS)))
+                .thenCompose(_ -> startsMs.isEmpty()
+                        // Duplicates alone have crowded the buckets.
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : countHalves(question, new Slice(List.copyOf(startsMs), 0, Burst.BUCKETS)))
                 .thenRun(bucketClicks::fill);
     }
 

@@ -51,7 +51,7 @@ record ClickLogs(
 
     /**
      * Keeps the searches in flight within an eighth of the heap, here and on a node that leads every shard. There are
-     * two at least, and no caller gets all, so that one whose searches hang stops no other. The line needs no limit: a piece of work has one search a shard.
+     * two at least, and no caller gets all, so that one whose searches hang stops no other. The line needs no limit: a piece of work has a few searches a shard.
      */
     static FairQueue turnsFor(ReplicaContext context, long heapBytes) {
         int atOnce = Math.clamp(heapBytes / 8 / Search.STEP_BYTES, 2, Integer.MAX_VALUE);
@@ -132,12 +132,12 @@ record ClickLogs(
         return Pass.starts(map);
     }
 
-    /** Gives the bucket of each click between two positions of each shard. */
+    /** Gives the bucket of each click between two positions of each shard, and perhaps of other attempts, in no order. */
     CompletableFuture<?> buckets(ClickFilter filter, ByShard<Long> from, ByShard<Long> end, IntConsumer into) {
-        return each(shard -> walk(
+        return each(shard -> SideBySideWalk.over(
                 from.get(shard),
                 end.get(shard),
-                at -> search(shard, new Search.SelectBuckets(filter, at, end.get(shard)))
+                (at, to) -> search(shard, new Search.SelectBuckets(filter, at, to))
                         .thenApply(part -> {
                             Arrays.stream(part.buckets()).forEach(into);
                             return part.nextPosition();
@@ -175,17 +175,17 @@ record ClickLogs(
         if (buckets != null && buckets.length == 0) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
-        return each(shard -> walk(
+        return each(shard -> SideBySideWalk.over(
                 from.get(shard),
                 end.get(shard),
-                at -> search(
+                (at, to) -> search(
                                 shard,
                                 new Search.SumClicks(
                                         filter,
                                         buckets,
                                         voidApart,
                                         at,
-                                        end.get(shard),
+                                        to,
                                         bySource,
                                         voidApart && context.allows(FormatGate.COST_OF_VOID_CLICKS)))
                         .thenApply(part -> {

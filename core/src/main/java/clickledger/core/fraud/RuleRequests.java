@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the control shard's leader answers about fraud rules. */
 public final class RuleRequests {
-    /** How long a preview may take before it is given up. */
+    /** How long one request for a preview may take. */
     public static final long PREVIEW_TIMEOUT_MS = 120_000;
 
     private RuleRequests() {}

@@ -170,17 +170,10 @@ public final class RuleTable implements Concern {
             case ReviewRules(int period) -> control.propose(new Mended(period));
             case RuleRequests.GetRule(long id) -> control.read(() -> runners.shown(stored(id)));
             case RuleRequests.ListRules list -> control.read(() -> list(list));
-            case RuleRequests.Preview(RuleTerms terms, boolean bySource) ->
+            case RuleRequests.Preview preview ->
                 control.read(clock::nowMsOrRefuse).thenCompose(nowMs -> {
-                    terms.requireWithinReach(nowMs);
-                    List<Long> before = retractedAround(terms);
-                    return previews.of(terms, bySource).thenApply(touched -> {
-                        if (!retractedAround(terms).equals(before)) {
-                            throw new Refusal(
-                                    Refusal.Code.CONFLICT, "a rule on these clicks was retracted meanwhile; ask again");
-                        }
-                        return touched;
-                    });
+                    preview.terms().requireWithinReach(nowMs);
+                    return previews.of(preview, () -> retractedAround(preview.terms()));
                 });
             default -> null;
         };

@@ -4,6 +4,7 @@ import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
+import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.AttemptRows.Field;
@@ -128,6 +129,14 @@ final class AttemptTable {
                 in.integer(EVENT_TIME, row),
                 in.integer(COST, row),
                 stampMs);
+    }
+
+    static boolean passes(ParquetReader in, int row, RowSearch.Sieve sieve) {
+        return sieve.passes(
+                in.textOrNull(SOURCE, row),
+                in.integer(ADVERTISER, row),
+                in.integer(AD, row),
+                in.integer(EVENT_TIME, row));
     }
 
     static boolean matches(ParquetReader in, int row, ClickFilter filter) {

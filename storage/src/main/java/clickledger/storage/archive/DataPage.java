@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.Digests;
 import java.util.Arrays;
@@ -76,6 +78,12 @@ final class DataPage {
             numbers = new DeltaReader(bytes, valuesStart);
         }
         return numbers.advanceTo(valueOf(row));
+    }
+
+    String string(int row) {
+        return dictionary instanceof Dictionary texts
+                ? texts.string((int) places()[valueOf(row)])
+                : text(row, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
     }
 
     <T> T text(int row, Text<T> as) {

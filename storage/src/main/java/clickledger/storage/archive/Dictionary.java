@@ -1,5 +1,7 @@
 package clickledger.storage.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.Digests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,6 +16,7 @@ final class Dictionary implements DataPage.Entries {
     private final IntArrayList starts = IntArrayList.of(0);
 
     private long @Nullable [] codes;
+    private @Nullable String @Nullable [] strings;
 
     /** It takes the whole array from its start. */
     Dictionary(ByteReader content) {
@@ -37,6 +40,19 @@ final class Dictionary implements DataPage.Entries {
                     .toArray();
         }
         return codes[(int) wanted];
+    }
+
+    /** Rows of one entry share a string, and so its hash. */
+    String string(int entry) {
+        if (strings == null) {
+            strings = new String[size()];
+        }
+        String known = strings[entry];
+        if (known == null) {
+            known = text(entry, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
+            strings[entry] = known;
+        }
+        return known;
     }
 
     <T> T text(int entry, DataPage.Text<T> as) {

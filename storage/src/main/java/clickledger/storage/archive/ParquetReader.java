@@ -1,7 +1,5 @@
 package clickledger.storage.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
 import clickledger.core.clicks.archive.ArchiveFile;
@@ -79,7 +77,7 @@ final class ParquetReader {
     }
 
     String text(int column, int row) {
-        return page(column, row).text(row, (utf8, offset, length) -> new String(utf8, offset, length, UTF_8));
+        return page(column, row).string(row);
     }
 
     @Nullable

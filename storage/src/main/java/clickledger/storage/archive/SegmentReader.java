@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.ArchivedRows.Row;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.RowSearch.Found;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.FileStore;
@@ -97,7 +98,8 @@ final class SegmentReader implements ArchivedRows.Reader {
     }
 
     @Override
-    public Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+    public Found<Row> attempts(
+            ClickFilter filter, RowSearch.Sieve sieve, long fromPosition, long endPosition, int limit) {
         ArchiveFile file = segment.attempts();
         if (file == null
                 || file.minEventTimeMs() >= filter.toEventMs()
@@ -109,7 +111,9 @@ final class SegmentReader implements ArchivedRows.Reader {
                 reader,
                 this::attemptsBefore,
                 new Stretch(fromPosition, endPosition, limit),
-                row -> AttemptTable.matches(reader, row, filter) ? AttemptTable.read(reader, row) : null);
+                row -> AttemptTable.matches(reader, row, filter) && AttemptTable.passes(reader, row, sieve)
+                        ? AttemptTable.read(reader, row)
+                        : null);
     }
 
     @Override

@@ -44,7 +44,8 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
     private static final int ENTRIES_A_LOOKUP = 1000;
 
     @Override
-    public Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+    public Found<StoredAttempt> attempts(
+            ClickFilter filter, Sieve sieve, long fromPosition, long endPosition, int limit) {
         return search(
                 fromPosition,
                 endPosition,
@@ -52,7 +53,7 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
                 info -> filter.backfill() == null
                         ? info.mayHaveEvents(filter.fromEventMs(), filter.toEventMs() - 1)
                         : info.mayHaveBackfilled(filter.fromEventMs(), filter.toEventMs() - 1),
-                stretch -> attempts(filter, stretch));
+                stretch -> attempts(filter, sieve, stretch));
     }
 
     @Override
@@ -131,18 +132,21 @@ record SegmentSearch(SegmentHistory history, ArchivedRows archive) implements Ro
         return new Found<>(rows, endPosition);
     }
 
-    private Found<StoredAttempt> attempts(ClickFilter filter, Stretch stretch) {
+    private Found<StoredAttempt> attempts(ClickFilter filter, Sieve sieve, Stretch stretch) {
         BufferedRows rows = history.rows(stretch.index());
         if (rows == null) {
-            return archivedAttempts(filter, stretch);
+            return archivedAttempts(filter, sieve, stretch);
         }
         IntPredicate matches = rows.matcher(filter);
-        return scan(stretch, (_, row) -> matches.test(row) ? rows.storedAt(row) : null);
+        return scan(stretch, (_, row) -> {
+            StoredAttempt stored = matches.test(row) ? rows.storedAt(row) : null;
+            return stored != null && sieve.passes(stored.attempt()) ? stored : null;
+        });
     }
 
-    private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Stretch stretch) {
+    private Found<StoredAttempt> archivedAttempts(ClickFilter filter, Sieve sieve, Stretch stretch) {
         Found<ArchivedRows.Row> found = archive.open(stretch.info().number())
-                .attempts(filter, stretch.fromPosition(), stretch.endPosition(), stretch.limit());
+                .attempts(filter, sieve, stretch.fromPosition(), stretch.endPosition(), stretch.limit());
         if (found.rows().isEmpty()) {
             return new Found<>(List.of(), found.nextPosition());
         }

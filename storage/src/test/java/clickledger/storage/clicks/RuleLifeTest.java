@@ -900,6 +900,17 @@ class RuleLifeTest {
     }
 
     @Test
+    void norAreBucketsThatOnlyDuplicatesHaveCrowded() {
+        click(1, START_MS, 1);
+        int[] crowded = IntStream.range(0, 2 * 500_001).map(row -> row / 2).toArray();
+        interception = request -> request instanceof Search.SelectBuckets select
+                ? CompletableFuture.completedFuture(new Search.Buckets(crowded, select.endPosition()))
+                : null;
+
+        assertThat(preview(limited(2, 1)).periods()).isEmpty();
+    }
+
+    @Test
     void twoPreviewsRunAtOnceAndASlowOneGivesUpItsPlace() {
         click(1, START_MS, 1);
         control.loop().run(10 * MINUTE_MS);
@@ -913,9 +924,32 @@ class RuleLifeTest {
         control.loop().run(RuleRequests.PREVIEW_TIMEOUT_MS - 30_000);
         end.complete(shard.call(new Search.ReadEnd()));
 
-        assertThatThrownBy(slow::join).hasMessageContaining("takes too long");
+        assertThatThrownBy(slow::join).hasMessageContaining("still running");
         assertThat(inTime).isCompleted();
         IntStream.range(0, 3).forEach(_ -> assertThat(preview(of(1)).periods()).hasSize(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLongPreviewGoesOnOnlyWhileItIsAskedFor(boolean isAskedFor) {
+        click(1, START_MS, 1);
+        control.loop().run(10 * MINUTE_MS);
+        List<Request<?>> asked = new ArrayList<>();
+        CompletableFuture<Search.End> end = new CompletableFuture<>();
+        interception = request -> asked.add(request) && request instanceof Search.ReadEnd ? end : null;
+        for (int round = 0; round < 5; round++) {
+            CompletableFuture<?> waiting = control.send(new RuleRequests.Preview(of(1)));
+            control.loop().run(RuleRequests.PREVIEW_TIMEOUT_MS);
+            assertThatThrownBy(() -> waiting.getNow(null)).hasMessageContaining("still running");
+        }
+
+        control.loop().run(isAskedFor ? 0 : MINUTE_MS);
+        end.complete(shard.call(new Search.ReadEnd()));
+        control.loop().run(1000);
+
+        assertThat(asked).filteredOn(Search.SumClicks.class::isInstance).hasSize(isAskedFor ? 1 : 0);
+        assertThat(preview(of(1)).periods()).hasSize(1);
+        assertThat(asked).filteredOn(Search.ReadEnd.class::isInstance).hasSize(isAskedFor ? 1 : 2);
     }
 
     private static RuleTerms of(long advertiserId) {

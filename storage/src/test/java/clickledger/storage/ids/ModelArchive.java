@@ -4,6 +4,7 @@ import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.ids.RowSearch;
 import clickledger.core.clicks.ids.RowSearch.Found;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.io.DamagedFileException;
@@ -129,10 +130,11 @@ final class ModelArchive implements ArchivedRows {
         }
 
         @Override
-        public Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+        public Found<Row> attempts(
+                ClickFilter filter, RowSearch.Sieve sieve, long fromPosition, long endPosition, int limit) {
             List<Row> rows = attempts.values().stream()
                     .filter(row -> row.position() >= fromPosition && row.position() < endPosition)
-                    .filter(row -> filter.matchesAd(row.attempt().adId()))
+                    .filter(row -> filter.matchesAd(row.attempt().adId()) && sieve.passes(row.attempt()))
                     .limit(limit)
                     .toList();
             return new Found<>(rows, rows.size() == limit ? rows.getLast().position() + 1 : endPosition);

@@ -48,7 +48,12 @@ public interface ArchivedRows {
         void scan(RawSegment.Visitor visitor);
 
         /** Searches as {@link RowSearch} does, but knows no decisions and so finds invalid attempts too. */
-        RowSearch.Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
+        RowSearch.Found<Row> attempts(
+                ClickFilter filter, RowSearch.Sieve sieve, long fromPosition, long endPosition, int limit);
+
+        default RowSearch.Found<Row> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+            return attempts(filter, RowSearch.Sieve.NONE, fromPosition, endPosition, limit);
+        }
 
         RowSearch.Found<VerdictRow> verdicts(long fromPosition, long endPosition, int limit);
     }

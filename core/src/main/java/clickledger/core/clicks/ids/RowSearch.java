@@ -1,5 +1,6 @@
 package clickledger.core.clicks.ids;
 
+import clickledger.core.model.Attempt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,23 @@ public interface RowSearch {
     /** The search is complete once {@code nextPosition} is its end position. */
     record Found<T>(List<T> rows, long nextPosition) {}
 
+    /** Sees each attempt that the filter matches, before the rest of its row is read. It may see invalid ones too. */
+    interface Sieve {
+        Sieve NONE = (_, _, _, _) -> true;
+
+        boolean passes(@Nullable String source, long advertiserId, long adId, long eventTimeMs);
+
+        default boolean passes(Attempt attempt) {
+            return passes(attempt.source(), attempt.advertiserId(), attempt.adId(), attempt.eventTimeMs());
+        }
+    }
+
     /** Finds clicks and duplicates, never invalid attempts. */
-    Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit);
+    Found<StoredAttempt> attempts(ClickFilter filter, Sieve sieve, long fromPosition, long endPosition, int limit);
+
+    default Found<StoredAttempt> attempts(ClickFilter filter, long fromPosition, long endPosition, int limit) {
+        return attempts(filter, Sieve.NONE, fromPosition, endPosition, limit);
+    }
 
     /** The id of each duplicate. */
     Found<String> duplicateIds(long fromPosition, long endPosition, int limit);
