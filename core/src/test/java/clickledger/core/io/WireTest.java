@@ -98,12 +98,11 @@ class WireTest {
 
     @Test
     void anAddedConstantRaisesTheVersionOnlyOfRecordsThatHoldIt() {
+        Map<Role, Integer> added = Map.of(Role.SPEND, 3, Role.CREDITS, 3, Role.BACKUP, 3, Role.BUDGETS, 5);
         for (Role role : Role.values()) {
             Object value = new TokenRequests.Create("name", role, null, "hash", "admin");
             assertThat(Header.read(Wire.encode(value), 0))
-                    .isEqualTo(new Header(
-                            "tokens.create",
-                            role == Role.SPEND || role == Role.CREDITS || role == Role.BACKUP ? 3 : 1));
+                    .isEqualTo(new Header("tokens.create", added.getOrDefault(role, 1)));
             assertThat(Wire.decode(Wire.encode(value), Object.class)).isEqualTo(value);
         }
     }
