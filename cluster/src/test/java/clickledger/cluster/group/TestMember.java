@@ -101,9 +101,11 @@ final class TestMember implements Transport, Fellows, PhysicalLog.MarkStore, Sta
     public void reset(int node) {}
 
     @Override
-    @SuppressWarnings("unchecked") // Nothing but letters is served.
+    @SuppressWarnings("unchecked") // The type is checked.
     public <R, Q extends Request<R>> void serve(Class<Q> type, Handler<Q, R> handler) {
-        inbox = (Handler<RaftBatch, ?>) handler;
+        if (type.equals(RaftBatch.class)) {
+            inbox = (Handler<RaftBatch, ?>) handler;
+        }
     }
 
     @Override
