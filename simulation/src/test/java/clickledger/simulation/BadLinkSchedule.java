@@ -86,6 +86,7 @@ final class BadLinkSchedule {
                 scheduler.runUntil(() -> detours().stream().allMatch(List::isEmpty), RETURN_MS),
                 BAD_LINKS_ARE_GONE_ROUND,
                 () -> "the links have healed, and these detours stay: " + detours());
+        new HealedAudit(world).run();
     }
 
     private void breakLinks() {

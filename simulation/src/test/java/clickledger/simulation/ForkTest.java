@@ -27,6 +27,11 @@ class ForkTest {
     }
 
     @Test
+    void alsoWithEntriesInFlight() {
+        run(Math.ceilDiv(SCHEDULES, 2), ForkSchedule::putBackMachineFarAway);
+    }
+
+    @Test
     void whatIsConfirmedAfterAWordStaysThoughTheClusterTimeLags() {
         run(3, ForkSchedule::recoverWhileTheTimeLags);
     }

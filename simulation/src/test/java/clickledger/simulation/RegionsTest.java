@@ -223,10 +223,11 @@ class RegionsTest {
         schedule.audit(schedule.sealAll());
     }
 
+    /** A move is first repeated after 30 s, so a shorter watch would miss leads that go to and fro. */
     private static void assertRests(World world, String zones) {
         world.scheduler().runFor(60_000);
         assertEven(world, zones);
-        assertNoLeadMoves(world, 15_000);
+        assertNoLeadMoves(world, 65_000);
     }
 
     private static void assertNoLeadMoves(World world, long forMs) {

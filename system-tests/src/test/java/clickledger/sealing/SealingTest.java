@@ -52,7 +52,10 @@ class SealingTest {
     @Test
     void startsTheRecountBeforeTheCutAndSealsOnlyAfterIt() {
         advanceTo(CUT_MS - 1);
-        assertThat(cluster.answered).contains(new Recounting.Prepare(ShardId.click(0), PERIOD));
+        // Two nodes get it every 2 s, for a minute.
+        assertThat(cluster.answered)
+                .filteredOn(new Recounting.Prepare(ShardId.click(0), PERIOD)::equals)
+                .hasSizeBetween(50, 62);
         assertThat(status().state()).isEqualTo(State.OPEN);
         assertThat(status().waitingFor()).containsExactly("its cut at 2027-07-02T01:00:00Z");
         advanceTo(CUT_MS);

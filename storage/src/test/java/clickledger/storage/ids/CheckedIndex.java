@@ -183,9 +183,14 @@ final class CheckedIndex implements AutoCloseable {
         filed.putAll(index.readAhead(List.of(id)).make());
     }
 
+    /** First with what was read ahead long ago, or never, and then with one read of them all. */
     void checkAllIds() {
-        filed.putAll(index.readAhead(List.copyOf(stories.keySet())).make());
         stories.keySet().forEach(this::checkFind);
+        Map<String, FiledClick> together =
+                index.readAhead(List.copyOf(stories.keySet())).make();
+        for (String id : stories.keySet()) {
+            checkClick(id, index.lookUp(new AttemptRows(new byte[0]), nowMs).clickOf(id, together.get(id)));
+        }
     }
 
     void checkStory(String id, long fromMs, long toMs, int limit) {
