@@ -217,6 +217,25 @@ class CampaignsTest {
                 .allMatch(path -> advertiser.get(path).status() == 403);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "send|campaign_id,version,zone,daily_micros,lifetime_micros|2,UTC,5,|1,UTC,6,|2,UTC,,5|3,Asia/Tokyo,5,",
+                "assign|ad_id,version,campaign_id|2,7|1,8|2,8|2,0"
+            })
+    void aPreviewComparesRowsThatAreFarApart(
+            String verb, String header, String first, String older, String other, String moved) throws IOException {
+        StringBuilder rows = new StringBuilder("advertiser_id," + header + "\n");
+        for (int id = 1; id <= 12_000; id++) {
+            rows.append("50," + id + "," + first + "\n");
+        }
+        rows.append("50,1," + first + "\n50,2," + older + "\n50,3," + other + "\n50,4," + moved + "\n");
+        String file = Files.writeString(folder.resolve(verb + ".csv"), rows).toString();
+
+        assertThat(run("campaigns", verb, file).out()).contains("12,000 new, 2 duplicate, 2 bad");
+    }
+
     @Test
     void filesAreEnteredOnlyOnRequestAndAnAdServerLearnsWhatIsLeft() throws IOException {
         String campaigns = Files.writeString(

@@ -15,6 +15,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class BudgetUpload {
 
     private final List<String> ignored;
     private final boolean apply;
+    private final PreviewedChanges previewed = new PreviewedChanges();
     private long unlimited;
 
     /** {@code unlimited} counts the accepted campaigns that have neither limit. */
@@ -99,7 +101,17 @@ public final class BudgetUpload {
         }
 
         @Override
-        public Outcome settle(Campaign campaign, Outcome outcome) {
+        public Outcome settle(Campaign campaign, Outcome answered) {
+            Outcome outcome = apply
+                    ? answered
+                    : previewed.afterRowsAbove(
+                            answered,
+                            campaign.advertiserId(),
+                            campaign.campaignId(),
+                            campaign.version(),
+                            campaign.zone().getId(),
+                            Objects.requireNonNullElse(campaign.dailyMicros(), -1L),
+                            Objects.requireNonNullElse(campaign.lifetimeMicros(), -1L));
             if (outcome.status() == Outcome.Status.ACCEPTED
                     && campaign.dailyMicros() == null
                     && campaign.lifetimeMicros() == null) {
@@ -127,6 +139,14 @@ public final class BudgetUpload {
         @Override
         public CompletableFuture<Outcome> submit(ClickLedgerClient client, CampaignAd ad) {
             return apply ? client.submit(ad) : client.preview(ad);
+        }
+
+        @Override
+        public Outcome settle(CampaignAd ad, Outcome answered) {
+            return apply
+                    ? answered
+                    : previewed.afterRowsAbove(
+                            answered, ad.advertiserId(), ad.adId(), ad.version(), "", ad.campaignId());
         }
     }
 
