@@ -88,6 +88,21 @@ class ClickLedgerClientTest {
     }
 
     @Test
+    void aRefusalSaysThatNothingIsStoredOnlyIfNoEarlierTryMayBe() throws IOException {
+        String why = "it is ahead of the cluster time";
+        Answer last = new Answer(503, """
+                {"accepted": 0, "results": [{"index": 0, "status": "retry", "code": "unavailable", "detail": "%s"}]}""".formatted(why));
+        for (String code : List.of("unknown", "unavailable")) {
+            try (StubNode node = StubNode.answering(only(503, "retry", code), last);
+                    ClickLedgerClient client = ClickLedgerClient.to(node.url())
+                            .waitForClusterTime(false)
+                            .open()) {
+                assertThat(client.submit(click("a")).join()).isEqualTo(new Outcome(Status.RETRY, code, why));
+            }
+        }
+    }
+
+    @Test
     void aRejectionStandsIfEveryTryGetsItOrNoOtherWasStored() throws IOException {
         for (String code : List.of("invalid", "conflict", "no_void", "void_came_later")) {
             assertThat(outcomeOf(only(503, "retry", "unknown"), only(422, "rejected", code)))
