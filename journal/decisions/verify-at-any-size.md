@@ -72,3 +72,7 @@ CPU of the node's query threads, which also make the statements and digests, ove
 - A batch is bounded by the heap. A real shard has, by estimate, four or five a day. After a backfill, the search among its rows still goes 100 ids at a time.
 - Counting a read-through locator as cheap for all searches made `SlowVoidsTest`'s searches end in fewer steps. Those wait in a request, so they keep their count, and the check has `wideStep`.
 - Hashes are sorted with their signs, so buckets wrap in the middle. The first joining of reads missed that, and the comparison with a plain scan found it.
+
+## A day of 500 million
+
+`verify` passed 499.9 million attempts in its default memory, 4 GiB on 32 cores, in 121 s and 5.0 µs an attempt. That is one run, of `experiments/large-days/day.sh`. The load took 168 s, the seal 102 and the export 154.

@@ -62,3 +62,16 @@ We did not trace whether the new code made them fall behind. In [the next phases
 | The compilers | 13% | Runs of minutes; these nodes were under 50 s old |
 | Verdicts, 1% of the items | 7% | Reading a request's clicks in order |
 | The ledger | 5% | |
+
+## Against 0.4.1, on a quiet machine
+
+732b362d and 09706def alternated, on disk. All runs were exact.
+
+| case | 0.4.1 | 09706def |
+|---|---|---|
+| 250,000/s: CPU, µs | 12.56, 12.20, 11.38 | 12.24, 12.17, 10.92 |
+| Its p99, ms | 12.3, 11.8, 11.3 | 11.5, 12.0, 11.2 |
+| Routing, 4.4 million/s offered: million/s | 3.46, 3.34, 3.69 | 3.22, 3.01, 4.18 |
+| Its CPU, µs | 2.66, 2.87, 2.50 | 2.42, 2.92, 1.90 |
+
+So the top rate shows no gain, and a loss is not ruled out.
