@@ -7,3 +7,48 @@ One machine can delay packets between namespaces, but its nodes share cores, a d
 1. With five 4-core machines placed 2+2+1, round trips of 10, 60 and 70 ms, and 250,000 attempts a second, what do senders in each region wait?
 2. Does a cut or lossy link, or a lost region, stop clicks or counts, with TLS and Linux's default TCP?
 3. Is any healthy node avoided, and how much of one site's top rate is left?
+
+## Method
+
+Five 4-core virtual machines had the default five replicas, TLS, Cubic and packets of 1,500 bytes. Each region had a 4-core generator with a third of the load and 300 reads a second ([the scripts](../experiments/regions/README.md)).
+The network is a tunnel on the machines' own cores, and the hosts took 0.1 to 0.4 of a core from the mean server. So tails are noisy. The builds were 464a75f2 and 732b362d, primed.
+They alternated on one set of machines, new first, each time on a new cluster. The first run of 0.4.1 was on other machines, 80 minutes earlier. Timed parts are 30 s. Every total that was checked was exact.
+
+## At 250,000 a second
+
+p99 in ms. The targets are 50, 50 and 130.
+
+| sender | build | a | b | c |
+|---|---|---|---|---|
+| Java client | 0.4.1 | 71, 90, 58 | 87, 64, 87 | 153, 121, 181 |
+| | now | 50, 51, 53 | 59, 54, 58 | 110, 168, 133 |
+| Plain HTTP, local nodes | 0.4.1 | 284, 100, 73 | 128, 83, 78 | 271, 142, 177 |
+| | now | 100, 152, 73 | 80, 149, 76 | 146, 276, 241 |
+
+| medians, with the Java client | 0.4.1 | now |
+|---|---|---|
+| A click in a, b; in c, ms | 36 to 49; 96 to 108 | 28 to 31; 89 to 98 |
+| A read in a, b; in c, ms | 25 to 38; 88 to 99 | 15 to 18; 75 to 84 |
+| Cores a server, with its tunnel | 1.6 | 2.1 |
+| Bytes an attempt across regions: peers; the client | 225; 120 | 230; 24 |
+| Avoided | The far node, always | None |
+
+**The targets are missed:** narrowly by the client, and widely by plain HTTP, whose p99 shows no gain. A plain request waits for the slowest of five shards, so it meets every stall of any machine.
+On one quiet machine with the data in memory, [both met them](../decisions/entries-in-flight.md). The cause of the difference was not traced.
+
+## Faults, one run each
+
+| fault | build | longest gap in clicks, s | counts stood still, s | meanwhile |
+|---|---|---|---|---|
+| a-b is cut for 20 s; plain HTTP | 0.4.1 | 21 | 24 | |
+| | now | 2.3 | **8.5** | Up to 27% of the probe's clicks were refused in 5 s. p50 about 320 ms |
+| a-b loses 1% for 25 s; plain HTTP | now | Under 2.3 | Under 8.5; the watermark was up to 7 s old | Routes moved after 3 to 5 s. Up to 75% were refused in 5 s, and then 10 to 25% |
+| Region a's nodes are killed; b and c send it all, by the client | now | 0.5 | 3.7 | p50 97 in b, 158 in c. p99 of each later 5 s: 164 to 476, and 178 to 262, against a target of 200 |
+
+So a lost region is still kinder than a bad link. The detour through c turns 10 ms into 130, and all of a-b's traffic then passes one node. Gateways refused as overloaded for as long as it lasted, though the servers had two cores idle.
+By the code, `ItemLimit` takes the longer answers for a queue, and leads and the number of entries in flight follow a longer round trip only after 30 to 60 s. Neither was traced.
+
+## Offered 1.2 million a second
+
+0.4.1 confirmed 825,000 and 982,000, and the new build 949,000 and 799,000, with 2.4 to 2.7 cores busy and up to 200,000 packets a second in the tunnels.
+In one such run of the new build, five routes went round healthy links, for up to half a minute.
