@@ -97,7 +97,7 @@ for e in H:
     tie = e[0] in ('story', 'explain') and e[6] == 409 and e[5][1] is None and b'several clicks with this click_id' in e[7]
     ok('P55/P70 status codes', e[6] in {-1, 0, 200, 429, 503} | ALLOWED.get(e[0], set()) or far_back or tie, e[0], when(e), e[6], e[7][:300])
     write = e[0] in ('clicks', 'verdicts', 'credits')
-    if write and e[3] - e[2] > (16.5 if 'backfill' in e[4] else 5.5):
+    if write and e[1] and e[3] - e[2] > (16.5 if 'backfill' in e[4] else 5.5):
         ok('note: P56 a write is answered in time', any(f[2] - 1 < e[3] and f[3] + 1 > e[2] and f[0] in HELD and e[1] in f[1] for f in run['faults']), when(e), e[6])
     for kind, nodes, since, until in run['outages']:
         if since < e[2] and e[3] < until and e[1] in nodes and e[6] > 0 and (write or e[0] in FIGURES):
@@ -317,7 +317,7 @@ for e in sorted(by_kind['clicks'] + by_kind['verdicts'], key=lambda e: e[3]):
 for key, rows in stored.items():
     if not (rows[0].kind == 'v' and rows[0].item[6].startswith('rule:')) and ok('P17 only what was sent and not refused is stored', key in first_sent, rows):
         rows[0].sent = first_sent[key]
-        if first_sent[key] > (F.get('finished', NEVER) + 5 if run['args'].get('old') else 0):
+        if all(e[1] for e in sendings[key]) and first_sent[key] > (F.get('finished', NEVER) + 5 if run['args'].get('old') else 0):
             ok("note: a node's repeat is not stored", len(rows) <= len(sendings[key]), [when(e) for e in sendings[key]], rows)
 for rows in logs.values():
     for a, b in zip(rows, rows[1:]):

@@ -2,10 +2,11 @@
 
 Run the scripts from the root of a built checkout. $PORT is the first of 100 ports that they use.
 """
-import datetime, glob, http.client, json, mmap, os, shutil, signal, subprocess, sys, tempfile, threading, time
+import datetime, glob, http.client, json, mmap, os, queue, shutil, signal, subprocess, sys, tempfile, threading, time
 
 MIN, HOUR, DAY = 60_000, 3_600_000, 86_400_000
 CLI = os.path.abspath('clickledger')
+ONE_WAY_MS = {'ab': 5, 'ac': 30, 'bc': 35}
 
 
 def ms(text):
@@ -65,7 +66,9 @@ PROXY = r"""
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <pthread.h>
+#include <time.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -73,18 +76,31 @@ PROXY = r"""
 static volatile unsigned char (*order)[16][16];
 static int port, opened[16][16];
 struct way { int in, out, a, b, from, to, number; };
-static void *pump(void *arg) {
+struct piece { struct piece *next; long due; int n; char data[]; };
+static long micros() { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000 + t.tv_nsec / 1000; }
+static int held(struct way w) { return order[0][w.a][w.b] || order[1][w.from][w.to] || order[3][w.from][w.to] == 1 + w.number % 3 || order[5][0][w.a] != order[5][0][w.b]; }
+static void *pump(void *arg) {  // A delay line: each piece leaves when it is due, and the next are read meanwhile.
   struct way w = *(struct way *) arg;
-  char data[1 << 18];
-  int n, more, reset = order[4][w.from][w.to];
-  do {
-    n = read(w.in, data, sizeof data);
-    if (order[2][w.a][w.b]) {
-      usleep(1000 * order[2][w.a][w.b]);
-      if (n > 0 && (more = recv(w.in, data + n, sizeof data - n, MSG_DONTWAIT)) > 0) n += more;
+  struct piece *first = 0, *last = 0, *p;
+  char data[1 << 16];
+  long queued = 0, free_at = 0;
+  for (int ended = 0, reset = order[4][w.from][w.to]; reset == order[4][w.from][w.to];) {
+    long left = first ? held(w) ? 20000 : (first->due > free_at ? first->due : free_at) - micros() : 500000;
+    if (left <= 0) {
+      if (first->n <= 0 || send(w.out, first->data, first->n, MSG_NOSIGNAL) != first->n) break;
+      if (order[7][w.a][w.b]) free_at = micros() + 1000L * first->n / order[7][w.a][w.b];
+      p = first; first = p->next; queued -= p->n; free(p);
+      continue;
     }
-    while (order[0][w.a][w.b] || order[1][w.from][w.to] || order[3][w.from][w.to] == 1 + w.number % 3 || order[5][0][w.a] != order[5][0][w.b]) usleep(20000);
-  } while (n > 0 && reset == order[4][w.from][w.to] && send(w.out, data, n, MSG_NOSIGNAL) == n);
+    struct pollfd in = {ended || queued > (order[7][w.a][w.b] ? 1 << 16 : 1 << 22) ? -1 : w.in, POLLIN};
+    if (ppoll(&in, 1, &(struct timespec) {left / 1000000, left % 1000000 * 1000}, 0) <= 0) continue;
+    int n = read(w.in, data, order[7][w.a][w.b] ? 1500 : sizeof data);
+    p = malloc(sizeof *p + (n > 0 ? n : 0));
+    *p = (struct piece) {0, micros() + 1000L * (order[2][w.a][w.b] + order[6][w.a][w.b]), n};
+    if (n > 0) memcpy(p->data, data, n); else ended = 1;
+    queued += n; last = *(first ? &last->next : &first) = p;
+  }
+  while ((p = first)) { first = p->next; free(p); }
   shutdown(w.in, SHUT_RDWR); shutdown(w.out, SHUT_RDWR);
   return 0;
 }
@@ -97,14 +113,13 @@ static int loopback(int at, int listens) {
 }
 static void *serve(void *arg) {
   int in = (long) arg / 16, to = (long) arg % 16, out;
-  unsigned char hello[1024], *name;
-  unsigned n;
-  if (recv(in, hello, 4, MSG_WAITALL) == 4 && (n = ntohl(*(unsigned *) hello)) < 1000 && recv(in, hello + 4, n, MSG_WAITALL) == n
-      && (name = memmem(hello, n + 4, "fromNode", 8)) && (out = loopback(port + 69 + to, 0)) >= 0) {
-    int from = name[8] % 16, number = opened[from][to]++;
+  struct sockaddr_in caller;
+  int yes = 1;
+  setsockopt(in, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  if (!getpeername(in, (void *) &caller, &(socklen_t) {sizeof caller}) && (out = loopback(port + 69 + to, 0)) >= 0) {
+    int from = ntohl(caller.sin_addr.s_addr) % 16, number = opened[from][to]++;
     struct way there = {in, out, from, to, from, to, number}, back = {out, in, to, from, from, to, number};
     pthread_t other;
-    send(out, hello, n + 4, MSG_NOSIGNAL);
     pthread_create(&other, 0, pump, &back); pump(&there); pthread_join(other, 0); close(out);
   }
   close(in);
@@ -125,13 +140,37 @@ int main(int count, char **words) {
 }
 """
 
+# Node i calls from 127.0.1.i, so that the proxy knows each hop's caller, also of a tunnel whose greeting is another node's.
+CALLER = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int s, const struct sockaddr *to, socklen_t size) {
+  unsigned own = htonl(0x7f000100 + atoi(getenv("CALLER")));
+  struct sockaddr_in four = {AF_INET, 0, {own}};
+  struct sockaddr_in6 six = {AF_INET6, .sin6_addr.s6_addr32 = {0, 0, htonl(0xffff), own}};
+  if (to->sa_family == AF_INET) bind(s, (void *) &four, sizeof four);
+  if (to->sa_family == AF_INET6) bind(s, (void *) &six, sizeof six);
+  return syscall(SYS_connect, s, to, size);
+}
+"""
+
+FOUND = """import clickledger.cli.local.LocalCluster;
+void main(String[] a) throws Exception {
+    var settings = Stream.of(a).skip(4).map(s -> s.split("=")).collect(Collectors.toMap(s -> s[0], s -> s[1]));
+    LocalCluster.create(Path.of(a[0]), Integer.parseInt(a[1]),
+            new LocalCluster.Shape(a[2].length(), a[3].isEmpty() ? null : Instant.parse(a[3]), settings, false, List.of(a[2].split(""))));
+}"""
+
 
 class Cluster:
     """`local up` makes the cluster. With proxy=True its nodes then listen 20 ports higher, behind the proxy.
     With disks=True they run with SHIM. Both need `cc`. The run folder is inside the temporary folder."""
-    faulty, lock = 'data', threading.Lock()
+    faulty, lock, caller = 'data', threading.Lock(), ''
 
-    def __init__(self, nodes=3, clock=None, settings=(), proxy=False, keep=False, disks=False, release=CLI):
+    def __init__(self, nodes=3, clock=None, settings=(), proxy=False, keep=False, disks=False, release=CLI, regions=None):
         self.port, self.n, self.keep = int(os.environ.get('PORT', 7400)), nodes, keep
         self.tmp = tempfile.mkdtemp(prefix='clickledger-')
         self.dir = self.tmp + '/c'
@@ -141,10 +180,14 @@ class Cluster:
         args = ['local', 'up', '--dir', self.dir, '--port', str(self.port), '--nodes', str(nodes)]
         if clock is not None:
             args += ['--manual-clock', iso(clock)]
-        for k, v in {'memory.heap': '512m', 'memory.ids': '256m', 'recount.threads': '2', **dict(settings)}.items():
-            args += ['--set', f'{k}={v}']
+        settings = [f'{k}={v}' for k, v in {'memory.heap': '512m', 'memory.ids': '256m', 'recount.threads': '2', **dict(settings)}.items()]
         try:
-            self.cli(*args, check=True)
+            if regions and release == CLI:  # `local up` knows no zones. Under an old release each node stays its own.
+                open(self.tmp + '/Found.java', 'w').write(FOUND)
+                subprocess.run([self.cli('--java-home').stdout.strip() + '/bin/java', '-cp', open('release/target/classpath').read().strip(), self.tmp + '/Found.java',
+                                self.dir, str(self.port), regions, iso(clock) if clock else '', *settings], check=True)
+            else:
+                self.cli(*args, *[word for s in settings for word in ('--set', s)], check=True)
             self.token = open(self.dir + '/admin.token').read().strip()
             if proxy or disks:
                 for i in self.ids:
@@ -156,12 +199,20 @@ class Cluster:
                 for i in self.ids:
                     self.set(i, 'peer.listen', f'127.0.0.1:{self.port + 69 + i}')
                 subprocess.run(['cc', '-O1', '-pthread', '-x', 'c', '-', '-o', self.tmp + '/proxy'], input=PROXY, text=True, check=True)
+                subprocess.run(['cc', '-shared', '-fPIC', '-O1', '-x', 'c', '-', '-o', self.tmp + '/caller.so'], input=CALLER, text=True, check=True)
+                self.caller = self.tmp + '/caller.so'
                 with open(self.tmp + '/orders', 'wb+') as file:
                     file.truncate(4096)
                     self.orders = mmap.mmap(file.fileno(), 4096)
+                for a, x in enumerate(regions or '', 1):
+                    for b, y in enumerate(regions, 1):
+                        self.orders[6 * 256 + a * 16 + b] = ONE_WAY_MS.get(min(x + y, y + x), 0)
                 self.proxy = subprocess.Popen([self.tmp + '/proxy', str(self.port), str(nodes), self.tmp + '/orders'], stdin=subprocess.PIPE)
             for i in self.ids:
                 self.start(i)
+            if regions and release == CLI:
+                wait(lambda: all(self.raw(i, 'GET', '/health/live')[0] == 200 for i in self.ids), 90)
+                self.cli('found', '--dir', self.dir, check=True)
             if not self.ready():
                 raise RuntimeError('the cluster did not get ready')
         except BaseException:
@@ -230,7 +281,7 @@ class Cluster:
             log = open(f'{self.dir}/node-{i}/node.log', 'a')
             self.procs[i] = subprocess.Popen([self.release[i], 'node', '--config', f'{self.dir}/node-{i}/config'], stdout=log,
                                              stderr=log, stdin=subprocess.DEVNULL, env={**os.environ, **self.env, 'CLICKLEDGER_RUN_DIR': self.tmp + '/run',
-                                             'DISK_FAULT': f'{self.tmp}/disk-{i}', 'DISK_DIR': f'{self.dir}/node-{i}/{self.faulty}'})
+                                             'LD_PRELOAD': f"{self.caller} {self.env.get('LD_PRELOAD', '')}", 'CALLER': str(i), 'DISK_FAULT': f'{self.tmp}/disk-{i}', 'DISK_DIR': f'{self.dir}/node-{i}/{self.faulty}'})
 
     def disk(self, i, kind=None, wait_ms=0):
         """Starts a fault of the node's data disk, or with no kind ends it."""
@@ -250,7 +301,7 @@ class Cluster:
         return wait(lambda: all(serves(*self.raw(i, 'GET', '/health/ready', timeout=2)) for i in nodes or self.ids), seconds)
 
     def net(self, **order):
-        """cut=[[a,b]]: hold all bytes from a to b. delay=[[a,b,ms]]. stall=[a,b,k]: every third connection of a to b, from
+        """cut=[[a,b]]: hold all bytes from a to b. delay=[[a,b,ms]]. thin=[[a,b,kB/s of each connection]]. stall=[a,b,k]: every third connection of a to b, from
         the k-th on, passes nothing. reset=[a,b]: close a's connections to b.
         block=[[a,b]]: connections that a opens to b pass nothing, as behind a firewall. heal=True ends all of these.
         apart=[a,...]: these nodes are cut off from the others until the next `apart`, whatever is healed."""
@@ -258,10 +309,11 @@ class Cluster:
             def put(table, a, b, value):
                 self.orders[table * 256 + a * 16 + b] = value
             if order.get('heal'):
-                self.orders[:1024] = bytes(1024)
+                self.orders[:1024], self.orders[1792:2048] = bytes(1024), bytes(256)
             [put(0, a, b, 1) for a, b in order.get('cut', [])]
             [put(1, a, b, 1) for a, b in order.get('block', [])]
             [put(2, a, b, t) for a, b, t in order.get('delay', [])]
+            [put(7, a, b, rate) for a, b, rate in order.get('thin', [])]
             if 'stall' in order:
                 put(3, *order['stall'])
             if 'reset' in order:
@@ -338,6 +390,29 @@ class Cluster:
             self.proxy.wait()
         if not self.keep:
             shutil.rmtree(self.tmp, ignore_errors=True)
+
+
+class JavaClient:
+    """The Java client in a process of its own: Sender.java."""
+
+    def __init__(self, cluster):
+        java = cluster.cli('--java-home').stdout.strip() + '/bin/java'
+        self.process = subprocess.Popen([java, '-Xmx400m', '-XX:+UseSerialGC', '-XX:TieredStopAtLevel=1', '-cp', open('release/target/classpath').read().strip(), os.path.dirname(os.path.abspath(__file__)) + '/Sender.java',
+                                         *[f'http://127.0.0.1:{cluster.port + i - 1}' for i in cluster.ids]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, 'CLICKLEDGER_TOKEN': cluster.token})
+        self.lock, self.waiting = threading.Lock(), {}
+        threading.Thread(target=self.listen, daemon=True).start()
+
+    def listen(self):
+        for line in self.process.stdout:
+            number, status, body = line.split(b' ', 2)
+            self.waiting.pop(int(number)).put((int(status), body))
+
+    def raw(self, path, body):
+        answer = self.waiting[threading.get_ident()] = queue.SimpleQueue()
+        with self.lock:
+            self.process.stdin.write(json.dumps({'number': threading.get_ident(), 'path': path, 'items': body}).encode() + b'\n')
+            self.process.stdin.flush()
+        return answer.get(timeout=150)
 
 
 CONTROL = '--control' in sys.argv

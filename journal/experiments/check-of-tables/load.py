@@ -7,11 +7,11 @@
 Light faults (signals, network, slow disks) and heavy ones (stops, reboots, old disks) come from two threads, so they overlap. All stay
 within the promises but `imageall`, which puts all machines back at once. That loses confirmed writes, and the checker must say so.
 """
-import argparse, collections, contextlib, glob, hashlib, json, os, pickle, random, shutil, signal, subprocess, threading, time, traceback, uuid
+import argparse, collections, contextlib, glob, hashlib, json, os, pickle, random, re, shutil, signal, subprocess, threading, time, traceback, uuid
 from lib import *
 
-LIGHT = 'pause,pauseall,stutter,stutterall,flap,isolate,deaf,mute,link,oneway,stall,reset,delay,split,inbound,outbound'  # More: diskhang, diskslow.
-HEAVY = 'kill,term,killall,killmost,reboot,rebootall,wipe,newmachine,olddata,image,unmount,oldall,fork,bare,crashloop'  # More: tables, trust, grow, drain, imageall.
+LIGHT = 'pause,pauseall,stutter,stutterall,flap,isolate,deaf,mute,link,oneway,stall,reset,delay,split,inbound,outbound'  # More: diskhang, diskslow, leader, and with --regions region, border, thin, relay.
+HEAVY = 'kill,term,killall,killmost,reboot,rebootall,wipe,newmachine,olddata,image,unmount,oldall,fork,bare,crashloop'  # More: killleader, killrelay, tables, trust, grow, drain, imageall.
 p = argparse.ArgumentParser()
 p.add_argument('--out', required=True); p.add_argument('--nodes', type=int, default=3)
 p.add_argument('--seconds', type=int, default=120); p.add_argument('--seed', type=int, default=1)
@@ -25,11 +25,16 @@ p.add_argument('--ids', type=int, help='draw all click ids from so many, which t
 p.add_argument('--verify', type=int, default=2, help='how many periods to export and verify at the end')
 p.add_argument('--old', help="an older release's launcher. The cluster begins on it, and is rolled forward, back, and forward for good")
 p.add_argument('--spoil', default='keep,keep,stale,node,node,shard,shard,stripe,cut,flip,zeros,spliced,longer,gone', help='what the fault `tables` does to each saved file')
+p.add_argument('--regions', help='such as aabbc: a zone for each node, with round trips of 10, 60 and 70 ms')
+p.add_argument('--java', action='store_true', help='the Java client also sends and reads, as node 0')
+p.add_argument('--long', type=float, default=1, help='a factor on the length of light faults')
+p.add_argument('--one-back', action='store_true', help='with --old: only one node goes back')
 A = p.parse_args()
 settings = {'segment.rows': 3000, 'log.keep': '1m', **dict(s.split('=') for s in A.set)}
 if A.real:
     settings['billing.grace'] = '%ds' % ((time.time() + 25 + A.seconds * 0.4) % 86400)
-C = Cluster(A.nodes, None if A.real else ms(A.start), settings, proxy=True, keep=A.keep, disks='disk' in A.light, release=A.old or CLI)
+C = Cluster(A.nodes, None if A.real else ms(A.start), settings, proxy=True, keep=A.keep, disks='disk' in A.light, release=A.old or CLI, regions=A.regions)
+J = JavaClient(C) if A.java else None
 H, faults, outages, stop, t0 = [], [], [], threading.Event(), time.time()
 clock = [ms(A.start)]
 now = (lambda: int(time.time() * 1000)) if A.real else (lambda: clock[0])
@@ -43,6 +48,11 @@ MOST = (int(settings.get('replicas', A.nodes)) - 1) // 2
 
 
 def ask(R, kind, method, path, body=None, meta=None, node=None, timeout=9, **more):
+    if hasattr(R, 'java') and kind != 'credits':
+        a = time.time()
+        status, data = J.raw(path, body)
+        H.append((kind, 0, a, time.time(), path, meta, status, b'' if kind == 'page' and status == 200 else data, now()))
+        return status, json.loads(data)
     node = node or R.choice([i for i in C.ids if len(under_way[i]) < 10 and time.time() > refused.get(i, 0) + 0.2] or C.ids)  # A paused node must not hold all threads.
     under_way[node].append(1)
     a = time.time()
@@ -126,6 +136,15 @@ def writer(R):
     time.sleep(max(0, len(items) * WRITERS / A.rate - (time.time() - began)))
 
 
+def bulk(R):
+    """So many sound clicks at once that a node passes the Java client's blocks on as they are."""
+    stop.wait(R.uniform(0, 4))
+    items = [c[:3] + (now() - R.randrange(HOUR),) + c[4:] for c in (new_click(R) for _ in range(800))]
+    pool.extend(items)
+    for _ in range(R.randint(1, 2)):
+        send(R, 'clicks', R.sample(items, 700))
+
+
 def repeater(R):
     """Sends clicks of any age again, so that a table that lacks some ids is found out."""
     time.sleep(0.1)
@@ -144,7 +163,7 @@ def backfiller(R):
              else new_click(R, R.choice(items)[0], True) if x < 0.17 and items else old(R) if x < 0.35 else new_click(R, old(R)[0], True) if x < 0.5 else new_click(R, None, True))
         items.append(c)
         pool.append(c)
-    if R.random() < 0.3:
+    if R.random() < 0.3 and not hasattr(R, 'java'):
         ask(R, 'backfill-preview', 'POST', '/v1/backfill/preview?name=preview', [dict(zip(KEYS['clicks'], i)) for i in items], items, timeout=20)
     send(R, 'clicks', items, name)
 
@@ -294,7 +313,7 @@ def watcher(R, node):
     """Stays with one node, so that each node is asked in the first moments after a start, a pause or a cut."""
     nap(0.08)
     m = {'adv': R.choice([1, 4, 5, 6]), 'from': now() - 20 * MIN, 'to': now() + DAY, 'ad': None, 'as_of': None, 'zone': None, 'step': 'hour'}
-    if known and R.random() < 0.3:
+    if node and known and R.random() < 0.3:
         name, secret = R.choice(known[-8:])
         ask(R, 'token-use', 'GET', '/v1/whoami', meta=name, node=node, token=secret, timeout=2)
     paged(R, 'counts', f"/v1/advertisers/{m['adv']}/counts?from={m['from']}&to={m['to']}&step=hour", m, 50, 1, node, R.choice([0.5, 12]))
@@ -384,13 +403,27 @@ def spend(R, k):
 
 
 # Faults.
+def leader(R):
+    status, body = C.call(R.choice(C.ids), 'GET', '/v1/status', timeout=2)
+    return status == 200 and R.choice(body['shards'])['leader'] or R.choice(C.ids)
+
+
 def light(R):
     stop.wait(R.uniform(0.5, A.calm))
     if A.light == 'none' or stop.is_set():
         return
     kind, some = R.choice(A.light.split(',')), R.sample(C.ids, R.randint(1, MOST))
     rest, a, b = [i for i in C.ids if i not in some], *R.sample(C.ids, 2)
-    long, began = R.choice([0.3, 0.7, 1.5, 3, 6]), time.time()
+    long, began = R.choice([0.3, 0.7, 1.5, 3, 6]) * A.long, time.time()
+    region = lambda name: [i for i in C.ids if A.regions[i - 1] == name]
+    if kind in ('region', 'border', 'thin', 'relay'):
+        here, there = map(region, R.sample(sorted(set(A.regions)), 2))
+        some, rest = here, [i for i in C.ids if i not in here]
+        kind, border = 'isolate' if kind == 'region' else kind, [[i, j] for i in here for j in there]
+        border += [[j, i] for i, j in border] * (R.random() < 0.7)
+    elif kind == 'leader':
+        kind, some = R.choice(['pause', 'isolate', 'deaf', 'mute']), [leader(R)]
+        rest = [i for i in C.ids if i not in some]
     what = (a, b) if kind in ('link', 'oneway', 'reset', 'stall') else C.ids if kind.endswith('all') or kind == 'flap' else some
     if kind in ('pause', 'pauseall'):
         for i in what:
@@ -404,6 +437,10 @@ def light(R):
     elif kind in ('diskhang', 'diskslow'):
         for i in some:
             C.disk(i, R.choice('wra'), 0 if kind == 'diskhang' else R.choice([10, 100, 400]))
+    elif kind in ('border', 'relay'):
+        C.net(cut=(what := border))
+    elif kind == 'thin':
+        C.net(thin=(what := [[i, j, R.choice([5, 30, 200])] for i, j in border]))
     elif kind == 'split':
         what = [[i, j] for i in C.ids for j in C.ids if i != j and R.random() < 0.4]
         C.net(cut=what)
@@ -417,6 +454,11 @@ def light(R):
     while time.time() < began + long and not stop.is_set():
         if kind == 'reset':
             C.net(reset=R.sample(C.ids, 2))
+        elif kind == 'relay':  # A node that may carry the detours stands still, or loses its connections.
+            time.sleep(1.5)
+            relay = R.choice([i for i in C.ids if i not in here + there])
+            C.signal(relay, signal.SIGSTOP); time.sleep(R.choice([0, 0.5, 2])); C.signal(relay, signal.SIGCONT)
+            C.net(reset=[R.choice(here + there), relay])
         elif kind in ('flap', 'stutter', 'stutterall'):
             group = R.sample(what, 1 if kind == 'flap' else R.randint(1, len(what)))
             [C.signal(i, signal.SIGSTOP) for i in group]
@@ -495,6 +537,8 @@ def spoil_tables(R, i):
 
 
 rolls = [(release, i) for release in (CLI, A.old, CLI) for i in C.ids] if A.old else []
+if A.one_back:
+    rolls = rolls[:A.nodes] + [(A.old, 2), (CLI, 2)]
 
 
 def roll(R):
@@ -528,7 +572,12 @@ def heavy(R):
     kind, order = R.choice(A.heavy.split(',')), R.sample(C.ids, A.nodes)
     some, long, began = order[:R.randint(1, MOST)], R.choice([0, 0, 0.7, 3, 8]), time.time()
     some = R.choice([some, C.ids]) if kind == 'tables' else C.ids if kind in ('killall', 'rebootall', 'oldall', 'imageall') else order[:MOST + 1] if kind == 'killmost' else order[:1] if kind in ('image', 'fork', 'bare', 'trust', 'drain') else some
-    for i in [i for i in C.ids if not copies[i]] + order[-1:]:
+    if kind == 'killleader':
+        kind, some = 'kill', [leader(R)]
+    elif kind == 'killrelay':  # The last relay that a log names.
+        named = sorted(m for i in C.ids for m in re.findall(r'^(\S+) .*now reaches it through\D*(\d+)', C.log(i), re.M))
+        kind, some = 'kill', [int(named[-1][1]) if named else order[0]]
+    for i in ([i for i in C.ids if not copies[i]] + order[-1:]) * bool(re.search('old|image|fork', A.heavy)):
         take_copy(R, i)
     say('HEAVY', kind, some, long)
     data = lambda i: f'{C.dir}/node-{i}/data'
@@ -591,6 +640,13 @@ def heavy(R):
         say('ready after %.1f s' % (time.time() - ended))
 
 
+def by_java(job):
+    def run(R):
+        R.java = True
+        job(R)
+    return run
+
+
 def loop(job, seed):
     R = random.Random(f'{A.seed}-{seed}')
     while not stop.is_set():
@@ -631,12 +687,13 @@ F = {}
 try:
     jobs = ([light, heavy, collector, repeater] + [writer] * WRITERS + [judge, backfiller, accountant, dashboards, explainer, finance] * 2 + [dashboards, feed, lambda R: feed(R, 1), analyst, tokens]
             + [lambda R, k=k: spend(R, k) for k in range(3)] + [lambda R, i=i: watcher(R, i) for i in C.ids] + [ticker] * (not A.real))
+    jobs += [by_java(job) for job in [writer] * 6 + [bulk, repeater, judge, backfiller, dashboards, dashboards, lambda R: watcher(R, None)]] * A.java
     threads = [threading.Thread(target=loop, args=(job, k), daemon=True) for k, job in enumerate(jobs)]
     t0 = time.time()
     [t.start() for t in threads]
     time.sleep(A.seconds)
     if A.old:
-        wait(lambda: time.time() > F.get('finished', 1e99) + 25, 400)
+        wait(lambda: time.time() > F.get('finished', 1e99) + 25, 900)
     stop.set()
     [t.join() for t in threads]
     R = random.Random(0)
@@ -695,5 +752,6 @@ finally:
     stop.set()
     F['logs'], F['bare_refusals'] = {i: C.log(i) for i in C.ids}, C.bare_refusals
     pickle.dump({'args': vars(A), 't0': t0, 'history': H, 'faults': faults, 'outages': outages, 'final': F}, open(A.out, 'wb'))
+    J and J.process.kill()
     C.close()
     say('recorded', len(H), 'requests,', len(faults), 'faults', C.tmp if A.keep else '')
