@@ -36,3 +36,8 @@ It is a time and not a condition, though. An idle replica that has warmed may cl
 `MissingRows` counts a dropped entry as committed only if a later one was logged once it was no longer in flight. The count is exact, and within one site it is the last write alone, as before.
 The rows of up to 16 last writes are kept, and a resend sends them. But by themselves they raise no alarm, and without other evidence of a loss they are deleted after 48 h. That is past the promise: a majority's disks must have gone back unnoticed.
 No test had lost a history with entries in flight. `ForkTest.alsoWithEntriesInFlight` now does.
+
+## What the simulation found
+
+`StoringReplicaTest` failed for a replica that copies more slowly than the files grow. Such a replica made its own checkpoints only once a single copy took over a minute. Here the first took 55 s, which reset that
+clock, so it fell almost two minutes behind, with its log untrimmed. The minute now counts from when the last finished copy began. The test is unchanged.
