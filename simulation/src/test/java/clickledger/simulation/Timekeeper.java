@@ -3,10 +3,13 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.ClockStatus;
+import clickledger.core.replica.Done;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.World;
+import java.util.concurrent.CompletableFuture;
 
 /** Makes days pass: through the manual clock, or by moving every node's wall clock. */
 final class Timekeeper {
@@ -45,13 +48,26 @@ final class Timekeeper {
     /** The operator takes a false leap back, and the true time reaches the stamps that it has left. */
     void endRunningAhead() {
         if (aheadMs > 0) {
-            Node node = world.nodes().getFirst();
-            var confirmed = world.outside().callNode(node.id(), new ClockStatus.Confirm(nowMs()), TIMEOUT_MS);
+            CompletableFuture<ClockStatus> confirmed = confirmOnceClocksAreHeard();
             world.scheduler().runFor(TIMEOUT_MS);
             assertThat(confirmed).isCompleted();
             advanceTo(latestMs());
             aheadMs = 0;
         }
+    }
+
+    /** Just after the wall clocks have been skipped, a node rightly says that it hears none that agree with its own. */
+    private CompletableFuture<ClockStatus> confirmOnceClocksAreHeard() {
+        return world.outside()
+                .callNode(world.nodes().getFirst().id(), new ClockStatus.Confirm(nowMs()), TIMEOUT_MS)
+                .exceptionallyCompose(failure -> {
+                    if (Refusal.of(failure).code() != Refusal.Code.UNAVAILABLE) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    CompletableFuture<Done> later = new CompletableFuture<>();
+                    world.scheduler().after(RETRY_MS, () -> later.complete(Done.DONE));
+                    return later.thenCompose(_ -> confirmOnceClocksAreHeard());
+                });
     }
 
     void setOperatorAway(boolean away) {
