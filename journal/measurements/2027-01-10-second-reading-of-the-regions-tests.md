@@ -41,3 +41,9 @@ No test had lost a history with entries in flight. `ForkTest.alsoWithEntriesInFl
 
 `StoringReplicaTest` failed for a replica that copies more slowly than the files grow. Such a replica made its own checkpoints only once a single copy took over a minute. Here the first took 55 s, which reset that
 clock, so it fell almost two minutes behind, with its log untrimmed. The minute now counts from when the last finished copy began. The test is unchanged.
+
+Two more seeds met mistakes of the tests:
+
+- **`RestoreTest`, seed 43.** A restored node's `disk.label` was damaged before the node had any log. It refused to start, and asked for its folder to be restored again. That is right, since nothing else says whose
+  the checkpoints are. The schedule had no operator for it. Now one does what the error says, only on a node with damage, and the whole audit follows.
+- **`FullStopTest`, seed 5.** The operator confirmed the time once, in the very millisecond in which all clocks had stepped by 8 hours. No heartbeat had told of that, so the node rightly answered `unavailable`.

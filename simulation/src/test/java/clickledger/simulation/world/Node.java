@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.cluster.config.ConfigException;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
 import clickledger.cluster.config.Settings;
@@ -143,6 +144,15 @@ public final class Node {
             } catch (IOException | UncheckedIOException e) {
                 starting.expect(e);
                 starting.kill();
+            } catch (ConfigException e) {
+                if (!damaged || !e.getMessage().endsWith("empty the folder, and run restore for this node again")) {
+                    throw e;
+                }
+                // Its label was damaged before it had a log. The operator does as the error says.
+                starting.kill();
+                mount(newDisk(), config);
+                world.seed(this);
+                start();
             }
             crashesAt = later;
         }

@@ -68,6 +68,7 @@ public final class World {
     private Buckets buckets;
     private long lastWordMs = Long.MIN_VALUE;
     private long outsideCalls;
+    private Restore restored;
     private long skippedMs;
     private long skippedAtMs;
 
@@ -91,10 +92,17 @@ public final class World {
     }
 
     /** Before anything has run. */
-    public void restore(Restore restore) throws IOException {
+    public void restore(Restore restore) {
         definition = define(spec(), layout, new ClusterDefinition.Origin("old", restore.name(), null, null));
-        for (Node node : nodes) {
-            restore.seed(new Seeding(node.config(), node.dataDisk()));
+        restored = restore;
+        nodes.forEach(this::seed);
+    }
+
+    void seed(Node node) {
+        try {
+            restored.seed(new Seeding(node.config(), node.dataDisk()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
