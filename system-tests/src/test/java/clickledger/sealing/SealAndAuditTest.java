@@ -297,7 +297,7 @@ class SealAndAuditTest {
             /ledger_shards/0/clicks        | 999 | doesn't add up to the totals
             /ledger_shards/0/cost_micros   | 1   | doesn't add up to the totals
             /cluster_id                    | 1   | has another series than its seal
-            /format                        | 4   | has format 4
+            /format                        | 5   | has format 5
             /recount                       | 1   | is no seal
             """)
     void refusesASealThatItsFilesDoNotBearOut(String field, long value, String message, @TempDir Path temporary)
