@@ -58,6 +58,11 @@ public final class Output {
         print(command.commandLine().getErr(), String.format(Locale.ROOT, format, values));
     }
 
+    /** Starts the clock of a long job's progress line. {@code items} says what it counts, such as "rows". */
+    public Progress progressOf(String items) {
+        return new Progress(items, line -> progress("%s", line), System::nanoTime);
+    }
+
     private static void print(PrintWriter stream, String line) {
         stream.println(line);
         stream.flush();
