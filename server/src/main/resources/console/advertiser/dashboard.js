@@ -96,6 +96,8 @@ export function dashboardPage(visit) {
     heading(ad ? `Ad ${ad}` : `Advertiser ${advertiser}`, {
       trail: ad ? [link(changed(visit, { ad: null }), `All ads of advertiser ${advertiser}`)] : undefined,
       actions: [
+        showsInvoices &&
+          h("a", { class: "button", href: href(path`/advertisers/${advertiser}/campaigns`) }, "Campaigns"),
         showsInvoices && h("a", { class: "button", href: href(path`/advertisers/${advertiser}/invoices`) }, "Invoices"),
         !ad && action("Ads as CSV", () => downloadCsv(visit, shown, "ads", path`/v1/advertisers/${advertiser}/ads`)),
         !ad &&

@@ -63,6 +63,7 @@ export function drawAfterSeal(advertiser, day, after) {
     ),
     table([...changeColumns(), ...billing], after.changes, "No click of this day has changed since."),
     after.credits.length > 0 && table([...creditColumns(), ...billing], after.credits),
+    after.overdelivery.length > 0 && table([...overdeliveryColumns(), ...billing], after.overdelivery),
   );
 }
 
@@ -95,6 +96,14 @@ function creditColumns() {
     { title: "Credits and charges for this day", cell: (credits) => badge(credits.kind) },
     numberColumn("Entries", (credits) => count(credits.credit_count)),
     numberColumn(inCurrency("Change to the bill"), (credits) => money(-credits.credits_micros, "+")),
+  ];
+}
+
+/** @returns {Column<Api.AfterSeal["overdelivery"][number]>[]} */
+function overdeliveryColumns() {
+  return [
+    { title: "Budgets for this day", cell: () => badge("overdelivery") },
+    numberColumn(inCurrency("Change to the bill"), (sum) => money(-sum.overdelivery_micros, "+")),
   ];
 }
 

@@ -6,7 +6,7 @@ import { reasonBadge } from "../explain/words.js";
 import { amountDue, count, inCurrency, money, signedCount } from "../lib/numbers.js";
 import { session } from "../lib/session.js";
 import { formatMinute, iso, startOfDay } from "../lib/time.js";
-import { advertiserLink, dayAddress, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
+import { advertiserLink, campaignLink, dayAddress, invoiceLink, periodLink, revisionLink } from "../ui/links.js";
 import { action } from "../ui/forms.js";
 import { loaded } from "../ui/loading.js";
 import { badge, card, empty, heading, link, note, tiles } from "../ui/parts.js";
@@ -136,7 +136,7 @@ export function invoicePage(visit) {
           creditsTable(signal, advertiser, { period }),
           note("Together they change the bill by ", money(-invoice.credits_micros, "+")),
         ),
-      invoice.overdelivery_micros !== undefined && overdeliveryCard(signal, lines.path),
+      invoice.overdelivery_micros !== undefined && overdeliveryCard(signal, invoice.advertiser_id, lines.path),
       card(
         "Lines",
         growingTable(signal, lines, invoice),
@@ -159,12 +159,13 @@ export function invoicePage(visit) {
 
 /**
  * @param {AbortSignal} signal
+ * @param {string} advertiser
  * @param {string} invoicePath
  */
-function overdeliveryCard(signal, invoicePath) {
+function overdeliveryCard(signal, advertiser, invoicePath) {
   /** @type {Column<Api.Overdelivery>[]} */
   const columns = [
-    { title: "Campaign", cell: (line) => line.campaign_id },
+    { title: "Campaign", cell: (line) => campaignLink(advertiser, line.campaign_id, line.day) },
     { title: "Its day", cell: (line) => line.day },
     numberColumn(inCurrency("Amount"), (line) => money(-line.amount_micros, "+")),
   ];

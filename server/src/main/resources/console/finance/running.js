@@ -4,9 +4,10 @@ import { get } from "../lib/api.js";
 import { count, inCurrency, money } from "../lib/numbers.js";
 import { formatSecond } from "../lib/time.js";
 import { dayAddress } from "../ui/links.js";
-import { loaded, wordsOn } from "../ui/loading.js";
+import { loaded, resting, wordsOn } from "../ui/loading.js";
 import { card, link, note, sideBySide, tiles } from "../ui/parts.js";
 import { numberColumn, table } from "../ui/table.js";
+import { lessOverdelivery } from "./invoice.js";
 
 const REFRESH_MS = 5_000;
 /** A full day takes the ledger seconds to sum, so an open page rests this many times as long as it waited. */
@@ -18,11 +19,8 @@ const REST = 20;
  * @param {string} period
  */
 export function runningTotal(signal, period) {
-  let askedMs = 0;
-  function load() {
-    askedMs = performance.now();
-    return wordsOn(409, get(path`/v1/periods/${period}/running`, {}, signal));
-  }
+  const read = () => wordsOn(409, get(path`/v1/periods/${period}/running`, {}, signal));
+  const { load, refreshMs } = resting(read, REFRESH_MS, REST);
 
   /** @type {Column<Api.AdvertiserChange>[]} */
   const columns = [
@@ -38,7 +36,11 @@ export function runningTotal(signal, period) {
     return [
       tiles(
         ["Clicks so far", count(total.clicks), `Received before ${formatSecond(total.watermark)}`],
-        [inCurrency("Cost so far"), money(total.cost_micros), "With its changes to earlier days"],
+        [
+          inCurrency("Cost so far"),
+          money(total.cost_micros),
+          ["With its changes to earlier days", lessOverdelivery(total, "div")],
+        ],
         [inCurrency("Day before"), money(total.day_before.cost_micros), "The whole day"],
         [inCurrency("Credits and charges"), money(-total.credits_micros, "+"), "No part of the cost"],
       ),
@@ -48,5 +50,5 @@ export function runningTotal(signal, period) {
       ),
     ];
   }
-  return loaded(signal, load, render, () => Math.max(REFRESH_MS, REST * (performance.now() - askedMs)));
+  return loaded(signal, load, render, refreshMs);
 }

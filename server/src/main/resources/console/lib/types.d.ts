@@ -131,6 +131,7 @@ declare namespace Api {
   interface RunningTotal extends Totals {
     watermark: string;
     credits_micros: bigint;
+    overdelivery_micros?: bigint;
     day_before: Totals;
     rises: AdvertiserChange[];
     falls: AdvertiserChange[];
@@ -152,6 +153,7 @@ declare namespace Api {
     now: Totals;
     changes: (BilledLater & { reason: Reason; clicks_delta: number; cost_delta_micros: bigint })[];
     credits: (BilledLater & { kind: string; credit_count: number; credits_micros: bigint })[];
+    overdelivery: (BilledLater & { overdelivery_micros: bigint })[];
   }
   interface Statement extends Totals {
     final: boolean;
@@ -177,6 +179,45 @@ declare namespace Api {
     campaign_id: string;
     day: string;
     amount_micros: bigint;
+  }
+  interface Limits {
+    daily_micros: bigint | null;
+    lifetime_micros: bigint | null;
+  }
+  interface CampaignSpend {
+    campaign_id: string;
+    day_ends_at: string;
+    cost_micros: bigint;
+    daily_left_micros: bigint | null;
+    lifetime_left_micros: bigint | null;
+  }
+  interface Campaign extends CampaignSpend, Limits {
+    zone: string;
+    day: string;
+    overdelivery_micros: bigint;
+    lifetime_billed_micros: bigint;
+  }
+  interface Campaigns {
+    campaigns: Campaign[];
+    watermark: string;
+    next_cursor: string | null;
+  }
+  interface CampaignDay extends Limits {
+    day: string;
+    earlier_micros: bigint;
+    cost_micros: bigint;
+    billed_micros: bigint;
+    overdelivery_micros: bigint;
+  }
+  interface CampaignDays {
+    spend: CampaignSpend;
+    watermark: string;
+    days: CampaignDay[];
+  }
+  interface CampaignChange extends Limits {
+    zone: string;
+    received_at: string;
+    author: string | null;
   }
   interface Credit {
     number: number;

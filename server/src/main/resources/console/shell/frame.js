@@ -19,6 +19,7 @@ export function sections() {
   if (advertiser) {
     return [
       { name: "Dashboard", address: href(path`/advertisers/${advertiser}`) },
+      { name: "Campaigns", address: href(path`/advertisers/${advertiser}/campaigns`) },
       { name: "Invoices", address: href(path`/advertisers/${advertiser}/invoices`) },
       { name: "Credits", address: href("/credits") },
     ];

@@ -1,4 +1,5 @@
 // @ts-check
+import { campaignPage, campaignsPage } from "../advertiser/campaigns.js";
 import { dashboardPage } from "../advertiser/dashboard.js";
 import { findAdvertiserPage } from "../advertiser/find.js";
 import { clickPage } from "../explain/click.js";
@@ -28,6 +29,8 @@ const NEXT_STEP = "Check the address, or choose a section above.";
 const PAGES = [
   ["/advertisers", findAdvertiserPage, "finance", "fraud"],
   ["/advertisers/*", dashboardPage, "advertiser", "finance", "fraud"],
+  ["/advertisers/*/campaigns", campaignsPage, "advertiser", "finance"],
+  ["/advertisers/*/campaigns/*", campaignPage, "advertiser", "finance"],
   ["/advertisers/*/invoices", invoicesPage, "advertiser", "finance"],
   ["/advertisers/*/statements/*", statementPage, "advertiser", "finance"],
   ["/advertisers/*/invoices/*", invoicePage, "advertiser", "finance"],

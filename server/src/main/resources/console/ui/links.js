@@ -69,6 +69,15 @@ export function revisionLink(entry, label, view) {
   return link(href(path`/advertisers/${entry.advertiser_id}/entries/${entry.entry_id}`, viewOf(view)), label);
 }
 
+/**
+ * @param {string} advertiser
+ * @param {string} campaign
+ * @param {string} [from] the first of its days to show
+ */
+export function campaignLink(advertiser, campaign, from) {
+  return link(href(path`/advertisers/${advertiser}/campaigns/${campaign}`, { from }), campaign);
+}
+
 /** @param {string} period */
 export function periodLink(period) {
   return may("finance", "fraud") ? link(href(path`/periods/${period}`), period) : period;

@@ -109,6 +109,24 @@ export function loaded(signal, load, render, refreshMs = () => null) {
 }
 
 /**
+ * The parts of {@link loaded} for a dear read, after which the page rests so many times as long as it waited.
+ * @template Data
+ * @param {() => Promise<Data>} read
+ * @param {number} leastMs
+ * @param {number} times
+ */
+export function resting(read, leastMs, times) {
+  let askedMs = 0;
+  return {
+    load() {
+      askedMs = performance.now();
+      return read();
+    },
+    refreshMs: () => Math.max(leastMs, times * (performance.now() - askedMs)),
+  };
+}
+
+/**
  * Makes one expected refusal, such as 404, a value: the node's words for it.
  * @template Data
  * @param {number} status

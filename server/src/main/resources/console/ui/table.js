@@ -7,7 +7,7 @@ import { action } from "./forms.js";
 import { loaded } from "./loading.js";
 import { empty } from "./parts.js";
 
-const PAGE_ROWS = 50;
+export const PAGE_ROWS = 50;
 
 /**
  * @template Row

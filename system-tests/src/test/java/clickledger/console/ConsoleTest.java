@@ -76,7 +76,7 @@ class ConsoleTest {
     @Test
     void anAdvertiserSeesOnlyTheirOwn() {
         signInAsAdvertiser(ACME);
-        assertThat(browser.text(".top nav")).isEqualTo("Dashboard Invoices Credits");
+        assertThat(browser.text(".top nav")).isEqualTo("Dashboard Campaigns Invoices Credits");
         browser.open("/advertisers/" + GIANT + FIRST_DAY);
         browser.sees("This token may read only advertiser 17.");
         assertThat(browser.text("main")).doesNotContain("10,001");

@@ -43,6 +43,11 @@ class CampaignsTest {
 
     private static Api admin;
 
+    /** What two commands said while the 6th was open. */
+    private static String openPeriods;
+
+    private static String openChanges;
+
     /**
      * Advertiser 17 has 100 a day in Kathmandu, whose day begins at 18:15. Advertiser 18 has 50 for life, and 19 no budget. The first
      * day is from before any campaign.
@@ -77,6 +82,10 @@ class CampaignsTest {
         cluster.store(
                 "/v1/clicks",
                 List.of(click("late", 17, 1, first, 5 * USD), click("g", 18, 5, cluster.now(), 30 * USD)));
+        cluster.awaitSeal("2027-01-05");
+        cluster.publish();
+        openPeriods = run("periods").succeeded().out();
+        openChanges = run("invoice", "changes", "2027-01-05", "17").succeeded().out();
         at("07T12:00:00");
         restart(3);
         cluster.store("/v1/verdicts", List.of(voidOf("b", first), voidOf("d", first)));
@@ -153,8 +162,31 @@ class CampaignsTest {
     }
 
     @Test
+    void runningTotalsAndTheChangesAfterASealAccountForIt() {
+        assertThat(openPeriods).containsPattern("2027-01-06 +open .* less overdelivery of 25.000000 so far");
+        assertThat(row(admin.read("/v1/periods/2027-01-06/running"), "overdelivery_micros"))
+                .isEqualTo("25000000");
+        assertThat(openChanges)
+                .contains(
+                        "cost +5.000000",
+                        "overdelivery: bill -5.000000; billed to 2027-01-06, which is not sealed yet");
+        assertThat(run("invoice", "changes", "2027-01-05", "17").succeeded().out())
+                .contains(
+                        "overdelivery: bill -5.000000; billed to 2027-01-06, on invoice",
+                        "overdelivery: bill +20.000000; billed to 2027-01-07, on invoice");
+        assertThat(run("invoice", "changes", "2027-01-06", "18").succeeded().out())
+                .contains("overdelivery: bill +20.000000; billed to 2027-01-07");
+        assertThat(tokenFor("fraud")
+                        .read("/v1/advertisers/17/periods/2027-01-05/changes")
+                        .get("overdelivery"))
+                .isEmpty();
+        assertThat(run("campaigns", "list", "18").succeeded().out())
+                .containsPattern("0 +2027-01-08 +0.000000 +unlimited +0.000000 +30.000000 +50.000000");
+    }
+
+    @Test
     void whatHasNoCampaignKeepsItsShape() {
-        assertThat(List.of("seal", "invoices.csv", "journal.csv", "invoices/17", "invoices/17/print"))
+        assertThat(List.of("seal", "running", "invoices.csv", "journal.csv", "invoices/17", "invoices/17/print"))
                 .allSatisfy(path -> assertThat(
                                 admin.get("/v1/periods/2027-01-04/" + path).text())
                         .contains("500")
@@ -211,6 +243,7 @@ class CampaignsTest {
                 .map(change -> row(change, "version") + " " + change.get("author"))
                 .containsExactly("2 null", "1 null");
         assertThat(List.of(
+                        "/v1/advertisers/18/campaigns",
                         "/v1/advertisers/18/campaigns/0/days",
                         "/v1/advertisers/18/campaign-ads/5/changes",
                         "/v1/spend/campaigns"))

@@ -25,7 +25,9 @@ record AfterSeal(String period, String advertiser, @Nullable String ad, Output o
     }
 
     void print(JsonNode after) {
-        if (after.required("changes").isEmpty() && after.required("credits").isEmpty()) {
+        if (after.required("changes").isEmpty()
+                && after.required("credits").isEmpty()
+                && after.path("overdelivery").isEmpty()) {
             output.line("nothing of %s has changed after its seal", period);
             return;
         }
@@ -51,6 +53,15 @@ record AfterSeal(String period, String advertiser, @Nullable String ad, Output o
                     Wording.signedMoney(
                             credits.required("credits_micros").bigIntegerValue().negate()),
                     billing(credits));
+        }
+        for (JsonNode overdelivery : after.path("overdelivery")) {
+            output.line(
+                    "  overdelivery: bill %s; %s",
+                    Wording.signedMoney(overdelivery
+                            .required("overdelivery_micros")
+                            .bigIntegerValue()
+                            .negate()),
+                    billing(overdelivery));
         }
     }
 

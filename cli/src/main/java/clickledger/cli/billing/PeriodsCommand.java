@@ -105,7 +105,9 @@ public final class PeriodsCommand implements Callable<Integer> {
                             : "unknown",
                     isKnown ? Wording.money(figures, "cost_micros") : "",
                     figures.has("credits_micros") ? Wording.money(figures, "credits_micros") : "",
-                    remark(period));
+                    Stream.of(overdelivery(figures), remark(period))
+                            .filter(words -> !words.isEmpty())
+                            .collect(Collectors.joining(" ")));
             output.line("%s", row.stripTrailing());
         }
         periods.stream().filter(period -> period.has("running")).forEach(this::printChanges);
@@ -119,11 +121,14 @@ public final class PeriodsCommand implements Callable<Integer> {
                         .valueStream()
                         .map(JsonNode::asString)
                         .collect(Collectors.joining("; ", "not sealed yet: ", ""));
-            default ->
-                period.has("overdelivery_micros")
-                        ? "less overdelivery of " + Wording.money(period, "overdelivery_micros")
-                        : "";
+            default -> "";
         };
+    }
+
+    private static String overdelivery(JsonNode figures) {
+        return figures.has("overdelivery_micros")
+                ? "less overdelivery of " + Wording.money(figures, "overdelivery_micros")
+                : "";
     }
 
     private void printChanges(JsonNode period) {

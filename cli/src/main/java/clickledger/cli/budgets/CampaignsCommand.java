@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
         name = "campaigns",
         description = "Set campaigns' budgets, put ads into campaigns, and show what a campaign bills.")
 public final class CampaignsCommand {
+    private static final String CAMPAIGN_ROW = "%-19s %-10s %18s %18s %18s %18s %18s";
     private static final String DAY_ROW = "  %-10s %18s %18s %18s %18s %18s";
 
     /** The options of both kinds of files. */
@@ -81,6 +83,22 @@ public final class CampaignsCommand {
         new BudgetUpload(how.ignored, how.apply).ads(files, how.options, how.cluster, how.output);
     }
 
+    @Command(name = "list", description = "List an advertiser's campaigns, with each one's spend against its limits.")
+    void list(
+            @Parameters(paramLabel = "ADVERTISER", description = "The advertiser's id.") String advertiser,
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output)
+            throws IOException {
+        try (ClickLedgerClient client = cluster.client().open()) {
+            List<JsonNode> campaigns = client.list(
+                            QueryString.of("/v1/advertisers/%s/campaigns", advertiser)
+                                    .text(),
+                            "campaigns")
+                    .toList();
+            output.report(Map.of("campaigns", campaigns), _ -> print(campaigns, output));
+        }
+    }
+
     @Command(
             name = "show",
             description = "Show what is left of a campaign's limits, what each day costs and bills, and its changes.")
@@ -108,6 +126,29 @@ public final class CampaignsCommand {
                                     "changes")
                             .toList());
             output.report(found, _ -> print(found, output));
+        }
+    }
+
+    private static void print(List<JsonNode> campaigns, Output output) {
+        output.line(
+                CAMPAIGN_ROW,
+                "campaign",
+                "its day",
+                "cost",
+                "daily limit",
+                "overdelivery",
+                "billed in all",
+                "lifetime limit");
+        for (JsonNode campaign : campaigns) {
+            output.line(
+                    CAMPAIGN_ROW,
+                    Wording.text(campaign, "campaign_id"),
+                    Wording.text(campaign, "day"),
+                    Wording.money(campaign, "cost_micros"),
+                    Wording.limit(campaign, "daily_micros"),
+                    Wording.money(campaign, "overdelivery_micros"),
+                    Wording.money(campaign, "lifetime_billed_micros"),
+                    Wording.limit(campaign, "lifetime_micros"));
         }
     }
 

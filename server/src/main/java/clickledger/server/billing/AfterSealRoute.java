@@ -2,17 +2,22 @@ package clickledger.server.billing;
 
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.PeriodReads.LaterChange;
 import clickledger.core.ledger.PeriodReads.LaterChanges;
 import clickledger.core.ledger.PeriodReads.ReadLaterChanges;
 import clickledger.core.ledger.Reason;
+import clickledger.core.ledger.budgets.BudgetRequests.LaterOverdelivery;
+import clickledger.core.ledger.budgets.BudgetRequests.PeriodOverdelivery;
+import clickledger.core.ledger.budgets.BudgetRequests.ReadLaterOverdelivery;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Futures;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.server.billing.InvoiceRoutes.Invoice;
+import clickledger.server.budgets.CampaignRoutes;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
@@ -38,7 +43,7 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
     private static final int CREDITS_A_PAGE = 2000;
 
     /**
-     * One advertiser's day. The role {@code fraud} is shown neither invoices nor credits.
+     * One advertiser's day. The role {@code fraud} is shown no invoices, credits or overdelivery.
      *
      * @param invoice the day's own, if it has one
      * @param invoiced what that bills for the day's own clicks
@@ -52,7 +57,8 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
             Amounts invoiced,
             List<ChangeAfterSeal> changes,
             Amounts now,
-            List<CreditsAfterSeal> credits) {}
+            List<CreditsAfterSeal> credits,
+            List<OverdeliveryAfterSeal> overdelivery) {}
 
     /** The day's entries of one reason that a later period bills. That has no invoice until it is {@code sealed}, nor if all its changes cancel. */
     record ChangeAfterSeal(
@@ -73,6 +79,13 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
             boolean sealed,
             @Nullable InvoiceLink invoice) {}
 
+    /** The overdelivery that a later period credits for the campaigns' own day of this date. It belongs to no one ad. */
+    record OverdeliveryAfterSeal(
+            LocalDate billingPeriod,
+            BigInteger overdeliveryMicros,
+            boolean sealed,
+            @Nullable InvoiceLink invoice) {}
+
     record InvoiceLink(String series, long number, String url) {
         static InvoiceLink to(Invoice invoice) {
             return new InvoiceLink(
@@ -85,12 +98,18 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
     private record CreditKey(int period, Credit.Kind kind) {}
 
     private record Found(
-            long advertiserId, int day, LaterChanges clicks, Map<CreditKey, CreditSum> credits, int oldestUnsealed) {
+            long advertiserId,
+            int day,
+            LaterChanges clicks,
+            Map<CreditKey, CreditSum> credits,
+            List<PeriodOverdelivery> overdelivery,
+            int oldestUnsealed) {
         List<Integer> sealedPeriods() {
             return Stream.of(
                             Stream.of(day),
                             clicks.changes().stream().map(LaterChange::billingPeriod),
-                            credits.keySet().stream().map(CreditKey::period))
+                            credits.keySet().stream().map(CreditKey::period),
+                            overdelivery.stream().map(PeriodOverdelivery::period))
                     .flatMap(periods -> periods)
                     .filter(this::isSealed)
                     .distinct()
@@ -129,8 +148,27 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
                 .thenCompose(open -> node.forCall(call)
                         .askLedger(asked.advertiserId(), asked)
                         .thenCompose(clicks -> credits(call, asked, seal)
-                                .thenApply(credits ->
-                                        new Found(asked.advertiserId(), asked.day(), clicks, credits, open.period()))));
+                                .thenCombine(
+                                        overdelivery(call, asked, clicks.watermarkMs()),
+                                        (credits, overdelivery) -> new Found(
+                                                asked.advertiserId(),
+                                                asked.day(),
+                                                clicks,
+                                                credits,
+                                                overdelivery,
+                                                open.period()))));
+    }
+
+    private CompletableFuture<List<PeriodOverdelivery>> overdelivery(
+            Call call, ReadLaterChanges asked, long watermarkMs) {
+        if (!seesInvoices(call) || asked.adId() != null || !node.allows(FormatGate.BUDGETS)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return CampaignRoutes.askMetered(
+                        node.forCall(call),
+                        node.shardMap().ledgerShardOf(asked.advertiserId()),
+                        new ReadLaterOverdelivery(asked.advertiserId(), asked.day(), watermarkMs))
+                .thenApply(LaterOverdelivery::periods);
     }
 
     private CompletableFuture<Map<CreditKey, CreditSum>> credits(Call call, ReadLaterChanges asked, Seal seal) {
@@ -201,6 +239,13 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
                 clicks.billed(),
                 changes,
                 clicks.changes().stream().map(LaterChange::delta).reduce(clicks.billed(), Amounts::plus),
-                credits);
+                credits,
+                found.overdelivery().stream()
+                        .map(sum -> new OverdeliveryAfterSeal(
+                                LocalDate.ofEpochDay(sum.period()),
+                                sum.micros(),
+                                found.isSealed(sum.period()),
+                                invoices.get(sum.period())))
+                        .toList());
     }
 }

@@ -1,16 +1,19 @@
 package clickledger.server.billing;
 
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.PeriodReads.Bills;
 import clickledger.core.ledger.PeriodReads.Tally;
 import clickledger.core.ledger.PeriodReads.TallyPeriod;
 import clickledger.core.ledger.TallySum;
+import clickledger.core.ledger.budgets.BudgetRequests.TallyOverdelivery;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.tokens.Role;
+import clickledger.server.budgets.CampaignRoutes;
 import clickledger.server.http.Call;
 import clickledger.server.http.Caller;
 import clickledger.server.http.Id;
@@ -19,13 +22,16 @@ import clickledger.server.http.Parameter;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
 import clickledger.server.http.Route;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** What a period bills so far, and whose bills differ most from the day before. */
 public record RunningTotalRoute(NodeServices node) {
@@ -39,6 +45,7 @@ public record RunningTotalRoute(NodeServices node) {
      * The figures that the period's seal would have, if nothing more came.
      *
      * @param watermark they include everything that was received before it
+     * @param overdeliveryMicros the cost beyond campaigns' budgets. It is left out until the period of the first campaign
      * @param dayBefore all that the period before bills
      */
     record RunningTotal(
@@ -50,6 +57,10 @@ public record RunningTotalRoute(NodeServices node) {
             BigInteger costMicros,
             long creditCount,
             BigInteger creditsMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            BigInteger overdeliveryMicros,
+
             Amounts dayBefore,
             List<AdvertiserChange> rises,
             List<AdvertiserChange> falls) {}
@@ -95,8 +106,38 @@ public record RunningTotalRoute(NodeServices node) {
                 .thenCompose(_ -> Futures.each(
                         node.shardMap().ledgerShards(),
                         shard -> tally(reader, shard, first, new TallySum(first.top()))))
-                .thenCompose(tallies ->
-                        credits(reader, call.caller(), period).thenApply(credits -> view(first, tallies, credits)));
+                .thenCompose(tallies -> credits(reader, call.caller(), period)
+                        .thenCombine(
+                                overdelivery(reader, period, tallies),
+                                (credits, overdelivery) -> view(first, tallies, credits, overdelivery.orElse(null))));
+    }
+
+    /** Each shard's is of the same moment as its cost. */
+    private static CompletableFuture<Optional<BigInteger>> overdelivery(
+            NodeServices reader, int period, List<Tally> tallies) {
+        return Futures.each(
+                        reader.allows(FormatGate.BUDGETS) ? reader.shardMap().ledgerShards() : List.<ShardId>of(),
+                        shard -> overdelivery(
+                                reader,
+                                shard,
+                                new TallyOverdelivery(
+                                        period, tallies.get(shard.index()).watermarkMs(), 0),
+                                BigInteger.ZERO))
+                .thenApply(sums -> sums.stream().flatMap(Optional::stream).reduce(BigInteger::add));
+    }
+
+    private static CompletableFuture<Optional<BigInteger>> overdelivery(
+            NodeServices reader, ShardId shard, TallyOverdelivery step, BigInteger soFar) {
+        return CampaignRoutes.askMetered(reader, shard, step).thenCompose(part -> {
+            Optional<BigInteger> sum = Optional.ofNullable(part.micros()).map(soFar::add);
+            return part.lastAdvertiserId() == null
+                    ? CompletableFuture.completedFuture(sum)
+                    : overdelivery(
+                            reader,
+                            shard,
+                            new TallyOverdelivery(step.period(), step.watermarkMs(), part.lastAdvertiserId()),
+                            sum.orElseThrow());
+        });
     }
 
     private static CompletableFuture<Tally> tally(NodeServices reader, ShardId shard, TallyPeriod step, TallySum sum) {
@@ -125,7 +166,8 @@ public record RunningTotalRoute(NodeServices node) {
                 .thenApply(_ -> sum.get());
     }
 
-    private RunningTotal view(TallyPeriod asked, List<Tally> ofShards, CreditSum credits) {
+    private RunningTotal view(
+            TallyPeriod asked, List<Tally> ofShards, CreditSum credits, @Nullable BigInteger overdeliveryMicros) {
         TallySum sum = new TallySum(asked.top());
         ofShards.forEach(sum::add);
         Tally all =
@@ -139,6 +181,7 @@ public record RunningTotalRoute(NodeServices node) {
                 all.billed().costMicros(),
                 credits.count(),
                 credits.micros(),
+                overdeliveryMicros,
                 all.before(),
                 all.rises().stream().map(AdvertiserChange::of).toList(),
                 all.falls().stream().map(AdvertiserChange::of).toList());

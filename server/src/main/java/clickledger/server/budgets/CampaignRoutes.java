@@ -6,6 +6,9 @@ import clickledger.core.ledger.budgets.BudgetChange;
 import clickledger.core.ledger.budgets.BudgetChange.Kind;
 import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.ledger.budgets.CampaignDay;
+import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.replica.Request;
+import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.CampaignId;
@@ -24,8 +27,9 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads of one campaign's limits and days, and of one ad's campaigns. */
+/** Reads of an advertiser's campaigns, of one campaign's limits and days, and of one ad's campaigns. */
 public record CampaignRoutes(NodeServices node) {
+    private static final long METERED_TIMEOUT_MS = 25_000;
     private static final Parameter FROM =
             Parameter.optional("from", "The first day, in the campaign's zone. By default it gives 31 days.");
 
@@ -85,7 +89,58 @@ public record CampaignRoutes(NodeServices node) {
     /** The figures include every click and verdict that was received before {@code watermark}. */
     record CampaignDays(CampaignSpendRoute.Spend spend, Instant watermark, List<Day> days) {}
 
+    /**
+     * A campaign against its newest limits. What concerns a limit is null if there is none.
+     *
+     * @param day the present one in its zone, which has cost {@code costMicros} so far
+     * @param overdeliveryMicros the part of that cost which is not billed
+     * @param lifetimeBilledMicros what all its days bill
+     */
+    record Campaign(
+            CampaignId campaignId,
+            long version,
+            String zone,
+            LocalDate day,
+            Instant dayEndsAt,
+            BigInteger costMicros,
+            BigInteger overdeliveryMicros,
+            @Nullable Long dailyMicros,
+            @Nullable Long dailyLeftMicros,
+            BigInteger lifetimeBilledMicros,
+            @Nullable Long lifetimeMicros,
+            @Nullable Long lifetimeLeftMicros) {
+        static Campaign of(BudgetRequests.Standing standing) {
+            CampaignSpend spend = standing.spend();
+            return new Campaign(
+                    new CampaignId(spend.campaignId()),
+                    spend.version(),
+                    standing.zone(),
+                    LocalDate.ofEpochDay(standing.day()),
+                    Instant.ofEpochMilli(spend.dayEndsAtMs()),
+                    spend.costMicros(),
+                    spend.costMicros().subtract(standing.billedMicros()),
+                    limit(spend.dailyMicros()),
+                    spend.dailyLeftMicros(),
+                    spend.billedMicros(),
+                    limit(spend.lifetimeMicros()),
+                    spend.lifetimeLeftMicros());
+        }
+    }
+
+    /** The figures include every click and verdict that was received before {@code watermark}. */
+    record Campaigns(
+            List<Campaign> campaigns,
+            Instant watermark,
+            @Nullable String nextCursor) {}
+
     record ChangeCursor(long fromNumber) {}
+
+    record CampaignCursor(long fromCampaignId) {}
+
+    /** For a read that goes through all of an advertiser's unsealed entries at once, which takes the largest some seconds. */
+    public static <R> CompletableFuture<R> askMetered(NodeServices node, ShardId shard, Request<R> read) {
+        return node.shards().callLeader(shard, read, METERED_TIMEOUT_MS);
+    }
 
     public static void requireOpen(NodeServices node) {
         if (!node.allows(FormatGate.BUDGETS)) {
@@ -99,6 +154,13 @@ public record CampaignRoutes(NodeServices node) {
 
     public List<Route> routes() {
         return List.of(
+                Route.get(
+                                "/v1/advertisers/{advertiser}/campaigns",
+                                "An advertiser's campaigns, with each one's spend against its limits")
+                        .allow(Role.ADVERTISER, Role.BUDGETS, Role.FINANCE)
+                        .paged()
+                        .costly()
+                        .json(Campaigns.class, this::campaigns),
                 Route.get(
                                 "/v1/advertisers/{advertiser}/campaigns/{campaign}/changes",
                                 "A campaign's limits, newest first")
@@ -116,6 +178,22 @@ public record CampaignRoutes(NodeServices node) {
                         .allow(Role.ADVERTISER, Role.BUDGETS, Role.FINANCE)
                         .paged()
                         .json(AdChanges.class, this::ofAd));
+    }
+
+    private CompletableFuture<Campaigns> campaigns(Call call) {
+        requireOpen(node);
+        CampaignCursor cursor = call.cursor(CampaignCursor.class);
+        BudgetRequests.ListCampaigns read = new BudgetRequests.ListCampaigns(
+                call.id("advertiser"), cursor == null ? 0 : Math.max(0, cursor.fromCampaignId()), call.limit());
+        return askMetered(node.forCall(call), node.shardMap().ledgerShardOf(read.advertiserId()), read)
+                .thenApplyAsync(
+                        found -> new Campaigns(
+                                found.campaigns().stream().map(Campaign::of).toList(),
+                                Instant.ofEpochMilli(found.watermarkMs()),
+                                found.nextCampaignId() == null
+                                        ? null
+                                        : Cursors.encode(new CampaignCursor(found.nextCampaignId()))),
+                        RenderPool.EXECUTOR);
     }
 
     private CompletableFuture<CampaignChanges> ofCampaign(Call call) {
@@ -183,8 +261,7 @@ public record CampaignRoutes(NodeServices node) {
         requireOpen(node);
         BudgetRequests.ListDays read =
                 new BudgetRequests.ListDays(call.id("advertiser"), campaignOf(call), call.optionalPeriod(FROM.name()));
-        return node.forCall(call)
-                .askLedger(read.advertiserId(), read)
+        return askMetered(node.forCall(call), node.shardMap().ledgerShardOf(read.advertiserId()), read)
                 .thenApplyAsync(
                         found -> new CampaignDays(
                                 CampaignSpendRoute.Spend.of(found.spend()),

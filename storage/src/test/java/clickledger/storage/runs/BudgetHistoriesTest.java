@@ -6,10 +6,13 @@ import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.InvoiceReads;
+import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Page;
 import clickledger.core.ledger.budgets.BudgetChange;
+import clickledger.core.ledger.budgets.BudgetRequests.PeriodOverdelivery;
 import clickledger.core.ledger.shard.LedgerLimits;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ import org.junit.jupiter.api.TestFactory;
 
 /**
  * A ledger shard bills the stories and the random histories of journal/experiments/budgets.py as that model does, across restarts,
- * and paces them right throughout. With {@code -Dbudget.histories=FILE} it plays any other output of {@code budgets.py --cases}.
+ * paces them right throughout, and foresees each period's overdelivery. With {@code -Dbudget.histories=FILE} it plays any other output of {@code budgets.py --cases}.
  */
 class BudgetHistoriesTest {
     private static final long ADVERTISER = 17;
@@ -102,6 +105,14 @@ class BudgetHistoriesTest {
             }
         }
 
+        private List<PeriodOverdelivery> later(int day) {
+            return ledger.later(ADVERTISER, day);
+        }
+
+        private static BigInteger sum(Stream<Overdelivery> lines) {
+            return lines.map(Overdelivery::micros).reduce(BigInteger.ZERO, BigInteger::add);
+        }
+
         private void close(IntToLongFunction number, List<String> lines) {
             int period = (int) number.applyAsLong(1);
             early.stream()
@@ -112,10 +123,27 @@ class BudgetHistoriesTest {
             if (number.applyAsLong(2) != 0) {
                 credits.add(ADVERTISER, CreditSum.of(number.applyAsLong(2)));
             }
-            ledger.close(
-                    period,
-                    missed.stream().filter(delta -> delta.period() == period).toList(),
-                    credits.build());
+            List<Delta> adjusted =
+                    missed.stream().filter(delta -> delta.period() == period).toList();
+            ledger.deliver(ledger.shard.spec().calendar().cutMs(period), List.of());
+            BigInteger foreseen = ledger.tally(period);
+            List<Integer> days = List.of(period - 1, period - 1 - random.nextInt(3), period - 1 - random.nextInt(62));
+            List<List<PeriodOverdelivery>> later =
+                    days.stream().map(this::later).toList();
+            ledger.close(period, adjusted, credits.build());
+            List<Overdelivery> billed = ledger.overdelivery(period);
+            assertThat(ledger.tally(period)).isEqualTo(sum(billed.stream()));
+            for (int day : days) {
+                assertThat(later(day).stream()
+                                .filter(sum -> sum.period() == period)
+                                .map(PeriodOverdelivery::micros)
+                                .reduce(BigInteger.ZERO, BigInteger::add))
+                        .isEqualTo(sum(billed.stream().filter(line -> line.day() == day)));
+            }
+            if (adjusted.isEmpty()) {
+                assertThat(foreseen).isEqualTo(sum(billed.stream()));
+                assertThat(days).map(this::later).isEqualTo(later);
+            }
 
             long due = 0;
             for (InvoiceReads.Invoice invoice : ledger.shard
@@ -128,7 +156,7 @@ class BudgetHistoriesTest {
                         .subtract(invoice.overdeliverySum().micros())
                         .longValueExact();
             }
-            assertThat(ledger.overdelivery(period))
+            assertThat(billed)
                     .map(line -> line.campaignId() + "/" + line.day() + "/" + line.micros())
                     .isEqualTo(lines);
             assertThat(List.of(balanceMicros, due)).isEqualTo(List.of(number.applyAsLong(3), number.applyAsLong(4)));

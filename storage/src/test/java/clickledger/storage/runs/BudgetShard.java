@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** A {@link TestShard} with one source, as tests of budgets drive it. It follows the pacing feed like an ad server. */
@@ -103,6 +104,32 @@ final class BudgetShard {
         return lines;
     }
 
+    BigInteger tally(int period) {
+        BigInteger micros = BigInteger.ZERO;
+        for (Long after = 0L; after != null; ) {
+            BudgetRequests.OverdeliveryTally step =
+                    shard.call(new BudgetRequests.TallyOverdelivery(period, watermarkMs, after));
+            micros = micros.add(Objects.requireNonNullElse(step.micros(), BigInteger.ZERO));
+            after = step.lastAdvertiserId();
+        }
+        return micros;
+    }
+
+    List<BudgetRequests.PeriodOverdelivery> later(long advertiserId, int day) {
+        return shard.call(new BudgetRequests.ReadLaterOverdelivery(advertiserId, day, watermarkMs))
+                .periods();
+    }
+
+    private List<CampaignSpend> listed(long advertiserId) {
+        List<CampaignSpend> all = new ArrayList<>();
+        for (Long from = 0L; from != null; ) {
+            BudgetRequests.Campaigns page = shard.call(new BudgetRequests.ListCampaigns(advertiserId, from, 2));
+            page.campaigns().forEach(campaign -> all.add(campaign.spend()));
+            from = page.nextCampaignId();
+        }
+        return all;
+    }
+
     BudgetModel model() {
         return new BudgetModel(keys.stream()
                 .flatMap(key -> shard.call(key).unpack().stream())
@@ -127,6 +154,11 @@ final class BudgetShard {
         }
         moment = began;
         assertThat(followed.values()).containsExactlyInAnyOrderElementsOf(model().spend(costs, watermarkMs));
+        assertThat(keys.stream()
+                        .map(BudgetRequests.ListChanges::advertiserId)
+                        .distinct()
+                        .flatMap(id -> listed(id).stream()))
+                .containsExactlyInAnyOrderElementsOf(followed.values());
         return rows;
     }
 

@@ -13,10 +13,13 @@ import java.util.function.Predicate;
 final class AdvertiserEntries {
     private final List<SortedRun> runs;
     private final Predicate<Row> wanted;
+    private final long lastHour;
     private final List<RowCursor> cursors = new ArrayList<>();
     private long lastAdvertiserId = Long.MAX_VALUE;
 
-    AdvertiserEntries(List<SortedRun> runs, Predicate<Row> wanted) {
+    /** It passes over the hours that begin at or after {@code endMs}. */
+    AdvertiserEntries(List<SortedRun> runs, Predicate<Row> wanted, long endMs) {
+        lastHour = (endMs - 1) / (Row.HOUR_MINUTES * Row.MINUTE_MS);
         this.runs = runs;
         this.wanted = wanted;
     }
@@ -30,7 +33,9 @@ final class AdvertiserEntries {
         for (Iterator<RowCursor> unended = cursors.iterator(); unended.hasNext(); ) {
             RowCursor entries = unended.next();
             boolean more = entries.seek(advertiserId, 0, 0, 0);
-            for (; more && entries.row().advertiserId == advertiserId; more = entries.next()) {
+            for (;
+                    more && entries.row().advertiserId == advertiserId && entries.row().hour <= lastHour;
+                    more = entries.next()) {
                 if (wanted.test(entries.row())) {
                     action.accept(entries.row());
                 }

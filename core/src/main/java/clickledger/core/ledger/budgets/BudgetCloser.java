@@ -42,6 +42,7 @@ public final class BudgetCloser {
                         .filter(run -> run.summary().mayBill(period))
                         .toList(),
                 entry -> entry.period == period,
+                Long.MAX_VALUE,
                 changes,
                 ledger.closedChanges(),
                 ledger.mostHeld());

@@ -4,6 +4,7 @@ import clickledger.core.io.Format;
 import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.Page;
 import clickledger.core.replica.Request;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,45 @@ public final class BudgetRequests {
 
     @Format(value = "budgets.days", since = 5)
     public record Days(long watermarkMs, CampaignSpend spend, List<CampaignDay> days) {}
+
+    /** An advertiser's campaigns from an id on, as a close would bill them now. */
+    @Format(value = "budgets.list-campaigns", since = 5)
+    public record ListCampaigns(long advertiserId, long fromCampaignId, int limit)
+            implements Request<Campaigns>, OfBudgets {}
+
+    @Format(value = "budgets.campaigns", since = 5)
+    public record Campaigns(
+            long watermarkMs,
+            List<Standing> campaigns,
+            @Nullable Long nextCampaignId) {}
+
+    /** {@code billedMicros} is of {@code day}, the present one in the campaign's zone. */
+    public record Standing(CampaignSpend spend, String zone, int day, BigInteger billedMicros) {}
+
+    /** Takes one short step through the advertisers after one, and sums a period's overdelivery as it stood at a watermark. */
+    @Format(value = "budgets.tally-overdelivery", since = 5)
+    public record TallyOverdelivery(int period, long watermarkMs, long afterAdvertiserId)
+            implements Request<OverdeliveryTally>, OfBudgets {}
+
+    /**
+     * One step's sum.
+     *
+     * @param micros null if the shard has no budgets in the period
+     * @param lastAdvertiserId null if no other is left
+     */
+    @Format(value = "budgets.overdelivery-tally", since = 5)
+    public record OverdeliveryTally(
+            @Nullable BigInteger micros, @Nullable Long lastAdvertiserId) {}
+
+    /** Sums an advertiser's lines that name a day, in each later period that has any, as they stood at a watermark. */
+    @Format(value = "budgets.read-later-overdelivery", since = 5)
+    public record ReadLaterOverdelivery(long advertiserId, int day, long watermarkMs)
+            implements Request<LaterOverdelivery>, OfBudgets {}
+
+    @Format(value = "budgets.later-overdelivery", since = 5)
+    public record LaterOverdelivery(List<PeriodOverdelivery> periods) {}
+
+    public record PeriodOverdelivery(int period, BigInteger micros) {}
 
     /** A closed period's overdelivery lines, of one advertiser or of all. */
     @Format(value = "budgets.list-overdelivery", since = 5)

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +19,31 @@ import org.jspecify.annotations.Nullable;
  * left of its lifetime limit. Seals, pacing and reads all call this. It is fastest if campaigns come in order, and belongs to one thread.
  */
 final class CampaignBilling {
+    /** A campaign takes about as long to bill as this many entries to sum. */
+    static final int WORK = 50;
+
     /**
      * @param days from the first that was asked for on
      * @param limits the changes that they rest on, newest first
      */
     record Billed(List<CampaignDay> days, CampaignTotal total, List<BudgetChange> limits) {
+        int today(BillingCalendar calendar, long nowMs) {
+            return calendar.periodOf(Math.max(nowMs, limits.getFirst().stampMs()));
+        }
+
+        /** Zero if the day has no row. */
+        BigInteger micros(int day, Function<CampaignDay, BigInteger> figure) {
+            for (CampaignDay row : days) {
+                if (row.day() == day) {
+                    return figure.apply(row);
+                }
+            }
+            return BigInteger.ZERO;
+        }
+
         CampaignSpend spendAt(BillingCalendar calendar, long nowMs) {
             BudgetChange newest = limits.getFirst();
-            int today = calendar.periodOf(Math.max(nowMs, newest.stampMs()));
-            BigInteger cost = days.stream()
-                    .filter(day -> day.day() == today)
-                    .map(CampaignDay::costMicros)
-                    .findAny()
-                    .orElse(BigInteger.ZERO);
+            int today = today(calendar, nowMs);
             return new CampaignSpend(
                     newest.advertiserId(),
                     newest.id(),
@@ -38,7 +51,7 @@ final class CampaignBilling {
                     calendar.startMs(today + 1),
                     newest.limits().dailyMicros(),
                     newest.limits().lifetimeMicros(),
-                    cost,
+                    micros(today, CampaignDay::costMicros),
                     total.billedMicros());
         }
     }

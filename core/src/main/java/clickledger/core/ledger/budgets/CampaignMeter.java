@@ -43,14 +43,16 @@ final class CampaignMeter {
     }
 
     /**
+     * @param endMs the windows from it on are not needed
      * @param afterNumber the changes that follow it are new, and touch their days
      * @param most how many ads it holds, and how many campaigns
      */
-    CampaignMeter(List<SortedRun> runs, Predicate<Row> wanted, ChangeView changes, long afterNumber, int most) {
+    CampaignMeter(
+            List<SortedRun> runs, Predicate<Row> wanted, long endMs, ChangeView changes, long afterNumber, int most) {
         this.changes = changes;
         this.most = most;
-        firstPass = new AdvertiserEntries(runs, wanted);
-        secondPass = new AdvertiserEntries(runs, wanted);
+        firstPass = new AdvertiserEntries(runs, wanted, endMs);
+        secondPass = new AdvertiserEntries(runs, wanted, endMs);
         newOfAds = changes.open(Kind.AD, afterNumber);
         newOfCampaigns = changes.open(Kind.CAMPAIGN, afterNumber);
         ads = changes.open(Kind.AD, 0);
@@ -64,9 +66,19 @@ final class CampaignMeter {
      * @return when the latest of its windows begins, or 0
      */
     long measure(long advertiserId, Consumer<BudgetChange> usedMoves, Consumer<DayCosts> touched) {
+        return measure(advertiserId, 0, Long.MAX_VALUE, usedMoves, touched);
+    }
+
+    /** The same for the campaigns from one id through another. */
+    long measure(
+            long advertiserId,
+            long firstId,
+            long lastId,
+            Consumer<BudgetChange> usedMoves,
+            Consumer<DayCosts> touched) {
         latestWindowMs = 0;
         Consumer<BudgetChange> untold = usedMoves;
-        for (IdSlice<DayCosts> slice = new IdSlice<>(0, most); slice != null; slice = slice.next()) {
+        for (IdSlice<DayCosts> slice = new IdSlice<>(firstId, lastId, most); slice != null; slice = slice.next()) {
             fill(advertiserId, slice, untold);
             untold = _ -> {};
             Arrays.stream(slice.ids())
@@ -79,7 +91,7 @@ final class CampaignMeter {
     }
 
     private void fill(long advertiserId, IdSlice<DayCosts> costs, Consumer<BudgetChange> usedMoves) {
-        for (IdSlice<Ad> slice = new IdSlice<>(0, most); slice != null; slice = slice.next()) {
+        for (IdSlice<Ad> slice = new IdSlice<>(0, Long.MAX_VALUE, most); slice != null; slice = slice.next()) {
             findAds(advertiserId, slice);
             addCosts(advertiserId, slice, costs, usedMoves);
         }

@@ -10,10 +10,14 @@ final class IdSlice<V> {
     private final Long2ObjectMap<V> values = new Long2ObjectOpenHashMap<>();
     private final long firstId;
     private final int most;
-    private long lastId = Long.MAX_VALUE;
+    private final long endId;
+    private long lastId;
 
-    IdSlice(long firstId, int most) {
+    /** It and the slices after it cover the ids through {@code endId}. */
+    IdSlice(long firstId, long endId, int most) {
         this.firstId = firstId;
+        this.endId = endId;
+        lastId = endId;
         this.most = Math.max(2, most);
     }
 
@@ -46,6 +50,6 @@ final class IdSlice<V> {
     /** Null if none is left. */
     @Nullable
     IdSlice<V> next() {
-        return lastId == Long.MAX_VALUE ? null : new IdSlice<>(lastId + 1, most);
+        return lastId == endId ? null : new IdSlice<>(lastId + 1, endId, most);
     }
 }

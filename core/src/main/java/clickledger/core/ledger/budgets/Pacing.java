@@ -137,9 +137,6 @@ public final class Pacing {
 
     /** Takes some advertisers from {@link #done} to {@link #target}. */
     private final class Step {
-        /** A campaign takes about as long as this many entries. */
-        private static final int CAMPAIGN_WORK = 50;
-
         private final int closedThrough;
         private final ChangeView changes;
         private final ChangeCursor allCampaigns;
@@ -181,6 +178,7 @@ public final class Pacing {
                                 && entry.publish > afterPublish
                                 && entry.publish <= throughPublish;
                     },
+                    Long.MAX_VALUE,
                     changes,
                     afterNumber,
                     ledger.mostHeld());
@@ -279,7 +277,7 @@ public final class Pacing {
             CampaignSpend spend = billing.bill(campaign.unsealed, calendar.periodOf(target.watermarkMs()))
                     .spendAt(calendar, target.watermarkMs());
             advertiser.firstDayEndMs = Math.min(advertiser.firstDayEndMs, spend.dayEndsAtMs());
-            work += CAMPAIGN_WORK;
+            work += CampaignBilling.WORK;
             if (!spend.equals(campaign.spend)) {
                 campaign.spend = spend;
                 campaign.changedAt = target.moment();

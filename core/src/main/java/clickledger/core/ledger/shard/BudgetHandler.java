@@ -9,6 +9,7 @@ import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.ledger.budgets.BudgetRequests.OfBudgets;
 import clickledger.core.ledger.budgets.BudgetStatement;
 import clickledger.core.ledger.budgets.ChangeIntake;
+import clickledger.core.ledger.budgets.OverdeliveryQueries;
 import clickledger.core.ledger.budgets.Pacing;
 import clickledger.core.ledger.read.View;
 import clickledger.core.model.KeyRange;
@@ -57,6 +58,12 @@ final class BudgetHandler {
                                 .read(changes -> reads.inTurnOf(caller, () -> BudgetQueries.changes(changes, read))));
             case BudgetRequests.ListDays read ->
                 unsealed(caller, (view, basis) -> BudgetQueries.days(basis, view.watermarkMs(), read));
+            case BudgetRequests.ListCampaigns read ->
+                unsealed(caller, (view, basis) -> BudgetQueries.campaigns(basis, view.watermarkMs(), read));
+            case BudgetRequests.TallyOverdelivery read ->
+                unsealed(caller, (view, basis) -> OverdeliveryQueries.tally(view, basis, read, limits.stepRows()));
+            case BudgetRequests.ReadLaterOverdelivery read ->
+                unsealed(caller, (view, basis) -> OverdeliveryQueries.later(view, basis, read));
             case BudgetRequests.ListOverdelivery read ->
                 reads.closed(read.period())
                         .thenCompose(written ->

@@ -72,6 +72,7 @@ class RolesTest {
             GET /v1/credits: finance credits operator
             GET /v1/advertisers/{advertiser}/credits: advertiser finance credits operator
             GET /v1/advertisers/{advertiser}/campaign-ads/{ad}/changes: advertiser finance budgets operator
+            GET /v1/advertisers/{advertiser}/campaigns: advertiser finance budgets operator
             GET /v1/advertisers/{advertiser}/campaigns/{campaign}/changes: advertiser finance budgets operator
             GET /v1/advertisers/{advertiser}/campaigns/{campaign}/days: advertiser finance budgets operator
             GET /v1/periods/{period}/overdelivery.csv: finance operator
