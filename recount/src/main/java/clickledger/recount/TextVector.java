@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,7 +18,7 @@ import org.duckdb.DuckDBReadableVector;
 final class TextVector {
     private static final int ENTRY_BYTES = 16;
     private static final int MOST_INLINED = 12;
-    private static final VarHandle DATA = dataField();
+    private static final VarHandle DATA = Database.memoryOf(DuckDBReadableVector.class, "data");
 
     @SuppressWarnings("restricted")
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -51,14 +50,5 @@ final class TextVector {
 
     byte[] bytes() {
         return bytes;
-    }
-
-    private static VarHandle dataField() {
-        try {
-            return MethodHandles.privateLookupIn(DuckDBReadableVector.class, MethodHandles.lookup())
-                    .findVarHandle(DuckDBReadableVector.class, "data", ByteBuffer.class);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this release of DuckDB's driver holds its vectors in another way", e);
-        }
     }
 }

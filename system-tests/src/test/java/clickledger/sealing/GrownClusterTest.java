@@ -67,6 +67,16 @@ class GrownClusterTest {
                             .map(row -> row.get("click_id").stringValue()))
                     .containsExactlyInAnyOrderElementsOf(ids("early"));
             writeAfter();
+            assertThat(clickledger(
+                                    "clicks 1 1 --json --from " + DAY + "T00:00:00Z --to " + NEXT_DAY
+                                            + "T00:00:00Z --dir",
+                                    folder.resolve("cluster"))
+                            .out()
+                            .lines())
+                    .hasSizeGreaterThan(IDS)
+                    .containsExactlyInAnyOrderElementsOf(client.list(RAW_CLICKS, "clicks")
+                            .map(JsonNode::toString)
+                            .toList());
             seal(NEXT_DAY, 2);
             checkFindings();
             checkExplanations();

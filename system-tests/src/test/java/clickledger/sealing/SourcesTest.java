@@ -7,6 +7,7 @@ import clickledger.contract.Api;
 import clickledger.contract.ManualCluster;
 import clickledger.support.Command;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -91,7 +92,7 @@ class SourcesTest {
     }
 
     @Test
-    void aWarehouseGetsEachPeriodsEntriesAsTheFeedHasThemAndNoRawClicks() {
+    void aWarehouseGetsEachPeriodsEntriesAsTheFeedHasThemAndNoRawClicks() throws IOException {
         Path warehouse = folder.resolve("warehouse");
         for (int day = 5; day <= 8; day++) {
             run("export", "--ledger-only", "--period", "2027-01-0" + day, "--into", warehouse.toString())
@@ -116,6 +117,11 @@ class SourcesTest {
                                         Instant.parse(entry.get("window_start").asString())
                                                 .toEpochMilli())))
                         .toList());
+        Path ofLastRelease = warehouse.resolve("2027-01-08/ledger/entries-00000.parquet");
+        Files.writeString(ofLastRelease, "the same entries");
+        run("export", "--ledger-only", "--period", "2027-01-08", "--into", warehouse.toString())
+                .succeeded();
+        assertThat(ofLastRelease).doesNotExist();
         assertThat(warehouse.resolve("2027-01-08")).isDirectoryNotContaining("glob:**/click-*");
         assertThat(run(
                                 "export",

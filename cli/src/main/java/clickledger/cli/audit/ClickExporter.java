@@ -17,14 +17,13 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Writes a sealed period's clicks with their status. The period's folder appears whole, or not at all. */
@@ -96,15 +95,11 @@ final class ClickExporter {
 
     /** Names each file by its hash, and gives the hashes by name. */
     private Map<String, String> fetch(ShardId shard, Path folder) throws IOException {
-        List<Callable<Listed>> downloads = fetcher.filesOf("/v1/periods/" + period, shard).stream()
-                .<Callable<Listed>>map(file -> () -> {
-                    Files.write(folder.resolve(file.sha256()), fetcher.download(file));
-                    return file;
-                })
-                .toList();
-        Map<String, String> hashes = new HashMap<>();
-        SideBySide.run(downloads, file -> hashes.put(file.name(), file.sha256()));
-        return hashes;
+        List<Listed> files = fetcher.filesOf("/v1/periods/" + period, shard);
+        SideBySide.run(files.stream()
+                .<SideBySide.Part>map(file -> () -> Files.write(folder.resolve(file.sha256()), fetcher.download(file)))
+                .toList());
+        return files.stream().collect(Collectors.toMap(Listed::name, Listed::sha256));
     }
 
     private static void requireWhole(Path folder, byte[] seal) throws IOException {

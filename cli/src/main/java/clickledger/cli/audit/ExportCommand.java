@@ -104,7 +104,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void exportOpen(ClickLedgerClient client, Path folder) throws IOException {
         output.report(
-                new OpenExporter(client).exportTo(folder, period),
+                new OpenExporter(client, output.progressOf("files")).exportTo(folder, period),
                 done -> output.line(
                         "%s has the %,d files with all rows received from %s until %s; %,d are new.",
                         folder, done.files(), done.from(), done.completeThrough(), done.newFiles()));
@@ -125,7 +125,7 @@ public final class ExportCommand implements Callable<Integer> {
         SharedFolder shared = place.shared == null ? null : new SharedFolder(place.shared);
         Path folder = shared == null ? place.own : shared.exportOf(day);
         List<Path> neighbours = shared == null ? List.of() : shared.neighboursOf(day);
-        Exporter exporter = new Exporter(client, day, this::showProgress);
+        Exporter exporter = new Exporter(client, day, output);
         output.report(
                 content.ledgerOnly ? exporter.exportLedgerTo(folder) : exporter.exportTo(folder, neighbours),
                 done -> output.line(

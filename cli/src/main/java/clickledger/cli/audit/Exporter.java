@@ -1,5 +1,10 @@
 package clickledger.cli.audit;
 
+import clickledger.cli.api.ColumnPages;
+import clickledger.cli.api.Output;
+import clickledger.cli.api.Progress;
+import clickledger.cli.audit.SideBySide.Part;
+import clickledger.cli.billing.QueryString;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.http.Response;
@@ -10,19 +15,17 @@ import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.Table;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /** Fetches a sealed period through the HTTP API, a few shards at a time. */
 final class Exporter {
@@ -32,16 +35,16 @@ final class Exporter {
     private final ClickLedgerClient client;
     private final LocalDate period;
     private final String periodPath;
-    private final Consumer<ShardId> onExported;
+    private final Output output;
     private final Map<String, Object> turns = new ConcurrentHashMap<>();
     private final LongAdder reusedFiles = new LongAdder();
     private final LongAdder fetchedBytes = new LongAdder();
 
-    Exporter(ClickLedgerClient client, LocalDate period, Consumer<ShardId> onExported) {
+    Exporter(ClickLedgerClient client, LocalDate period, Output output) {
         this.client = client;
         this.period = period;
         this.periodPath = "/v1/periods/" + period;
-        this.onExported = onExported;
+        this.output = output;
     }
 
     /** Fetches no archive file of which the folder or one of the neighbouring exports has a sound copy. */
@@ -53,21 +56,17 @@ final class Exporter {
         }
         try (ExportFolder folder = new ExportFolder(path, document, neighbours)) {
             ExportWriter writer = new ExportWriter(folder);
-            List<Callable<ShardId>> parts = new ArrayList<>();
+            Progress rows = output.progressOf("rows of the ledger");
+            Progress files = output.progressOf("files of the archive");
+            List<Part> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
-                ShardId shard = ShardId.ledger(i);
-                List<Table> tables =
-                        withBudgets(Table.ofLedgerShards(), seal.ledgerShards().get(i));
-                parts.add(() -> exportLedger(shard, tables, writer));
+                parts.addAll(tablesOf(i, Table.ofLedgerShards(), seal, writer, rows::add));
             }
-            if (seal.credits() != null) {
-                parts.add(() -> exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
-            }
+            parts.addAll(creditsOf(seal, writer, rows::add));
             for (int i = 0; i < seal.clickShards().size(); i++) {
-                ShardId shard = ShardId.click(i);
-                parts.add(() -> exportArchive(shard, folder));
+                parts.addAll(archiveOf(ShardId.click(i), folder, files));
             }
-            SideBySide.run(parts, onExported);
+            SideBySide.run(parts);
             return new Exported(
                     period, Hashing.of(document), writer.finish(seal), reusedFiles.sum(), fetchedBytes.sum());
         }
@@ -82,18 +81,22 @@ final class Exporter {
         }
         try (ExportFolder folder = new ExportFolder(path, document, List.of())) {
             ExportWriter writer = new ExportWriter(folder);
-            new PeriodEntries(client, period).write(seal.ledgerShards().size(), writer);
+            Progress rows = output.progressOf("entries");
+            List<Part> counts = new ArrayList<>();
+            List<Part> parts = new ArrayList<>();
             for (int i = 0; i < seal.ledgerShards().size(); i++) {
-                onExported.accept(exportLedger(
-                        ShardId.ledger(i),
-                        withBudgets(
-                                List.of(Table.INVOICES, Table.LINES),
-                                seal.ledgerShards().get(i)),
-                        writer));
+                PeriodEntries entries = new PeriodEntries(client, period, ShardId.ledger(i));
+                BigInteger sealedMicros = seal.ledgerShards().get(i).costMicros();
+                counts.add(() -> rows.expect(entries.readPublishes()));
+                parts.add(() -> entries.write(sealedMicros, writer, rows));
             }
-            if (seal.credits() != null) {
-                onExported.accept(exportLedger(ShardId.CONTROL, List.of(Table.CREDITS), writer));
+            for (int i = 0; i < seal.ledgerShards().size(); i++) {
+                parts.addAll(tablesOf(i, List.of(Table.INVOICES, Table.LINES), seal, writer, _ -> {}));
             }
+            parts.addAll(creditsOf(seal, writer, _ -> {}));
+            SideBySide.run(counts);
+            SideBySide.run(parts);
+            folder.dropOtherParts(PeriodEntries.PREFIX);
             return new Exported(period, Hashing.of(document), folder.finish(), 0, 0);
         }
     }
@@ -106,36 +109,56 @@ final class Exporter {
         return document.body();
     }
 
-    private ShardId exportLedger(ShardId shard, List<Table> tables, ExportWriter writer) throws IOException {
-        for (Table table : tables) {
-            Iterator<List<String>> rows = client.list(
-                            periodPath + "/ledger/" + shard + "/" + table.label() + "?limit=10000", "rows")
-                    .map(row -> row.valueStream().map(JsonNode::stringValue).toList())
-                    .iterator();
-            writer.addTable(shard.index(), table, rows);
+    static ColumnPages pagesOf(ClickLedgerClient client, LocalDate period, ShardId shard, Table table) {
+        return ColumnPages.of(
+                client,
+                QueryString.of(
+                        "/v1/periods/%s/ledger/%s/%s/columns", period.toString(), shard.toString(), table.label()));
+    }
+
+    /** Those of a ledger shard, and its tables of campaigns. */
+    private List<Part> tablesOf(
+            int shard, List<Table> tables, SealedPeriod seal, ExportWriter writer, LongConsumer rows) {
+        return Stream.concat(
+                        tables.stream(), Table.ofBudgets(seal.ledgerShards().get(shard)).stream())
+                .<Part>map(table -> () -> exportTable(ShardId.ledger(shard), table, writer, rows))
+                .toList();
+    }
+
+    private List<Part> creditsOf(SealedPeriod seal, ExportWriter writer, LongConsumer rows) {
+        return seal.credits() == null
+                ? List.of()
+                : List.of(() -> exportTable(ShardId.CONTROL, Table.CREDITS, writer, rows));
+    }
+
+    private void exportTable(ShardId shard, Table table, ExportWriter writer, LongConsumer rows) throws IOException {
+        try (ColumnPages pages = pagesOf(client, period, shard, table)) {
+            writer.addTable(shard.index(), table, new TablePages(pages, rows, (_, _) -> {}));
         }
-        return shard;
     }
 
-    private static List<Table> withBudgets(List<Table> tables, SealedPeriod.LedgerShard shard) {
-        return Stream.concat(tables.stream(), Table.ofBudgets(shard).stream()).toList();
+    private List<Part> archiveOf(ShardId shard, ExportFolder folder, Progress progress) {
+        List<ArchiveFetcher.Listed> files = new ArchiveFetcher(client).filesOf(periodPath, shard);
+        progress.expect(files.size());
+        return files.stream()
+                .<Part>map(file -> () -> {
+                    exportFile(file, folder);
+                    progress.add(1);
+                })
+                .toList();
     }
 
-    private ShardId exportArchive(ShardId shard, ExportFolder folder) throws IOException {
-        ArchiveFetcher fetcher = new ArchiveFetcher(client);
-        for (ArchiveFetcher.Listed file : fetcher.filesOf(periodPath, shard)) {
-            String name = shard + "/" + file.name();
-            // Shards that have inherited a file come to it at the same time.
-            synchronized (turns.computeIfAbsent(file.sha256(), _ -> new Object())) {
-                if (folder.reuse(name, file.sha256())) {
-                    reusedFiles.increment();
-                } else {
-                    byte[] content = fetcher.download(file);
-                    fetchedBytes.add(content.length);
-                    folder.add(name, content);
-                }
+    private void exportFile(ArchiveFetcher.Listed file, ExportFolder folder) throws IOException {
+        String name = file.shard() + "/" + file.name();
+        // Shards that have inherited a file may come to it at the same time.
+        synchronized (turns.computeIfAbsent(file.sha256(), _ -> new Object())) {
+            if (folder.reuse(name, file.sha256())) {
+                reusedFiles.increment();
+            } else {
+                byte[] content = new ArchiveFetcher(client).download(file);
+                fetchedBytes.add(content.length);
+                folder.add(name, content, file.sha256());
             }
         }
-        return shard;
     }
 }

@@ -1,5 +1,6 @@
 package clickledger.cli.audit;
 
+import clickledger.cli.api.Progress;
 import clickledger.cli.audit.ArchiveFetcher.Listed;
 import clickledger.client.ClickLedgerClient;
 import clickledger.recount.audit.WorkFolder;
@@ -13,12 +14,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Copies the archive files of the days that are not sealed yet, and adds to those of an earlier run. */
-record OpenExporter(ClickLedgerClient client) {
+record OpenExporter(ClickLedgerClient client, Progress progress) {
     /** The folder has every row that was received from {@code from} until {@code completeThrough}. */
     record Exported(Instant from, Instant completeThrough, int files, int newFiles) {}
 
@@ -28,7 +28,7 @@ record OpenExporter(ClickLedgerClient client) {
                 .toList();
         ArchiveFetcher fetcher = new ArchiveFetcher(client);
         Set<String> names = new HashSet<>();
-        List<Callable<Path>> downloads = new ArrayList<>();
+        List<SideBySide.Part> downloads = new ArrayList<>();
         try (WorkFolder work = new WorkFolder(folder.resolve(".unfinished"), folder)) {
             for (JsonNode page : pages) {
                 for (JsonNode entry : page.required("files")) {
@@ -41,12 +41,13 @@ record OpenExporter(ClickLedgerClient client) {
                                     != entry.required("size_bytes").longValue()) {
                         downloads.add(() -> {
                             WorkFolder.install(Files.write(work.draft(), fetcher.download(file)), target);
-                            return target;
+                            progress.add(1);
                         });
                     }
                 }
             }
-            SideBySide.run(downloads, _ -> {});
+            progress.expect(downloads.size());
+            SideBySide.run(downloads);
         }
         return new Exported(
                 timeOf(pages.getFirst(), "from"),

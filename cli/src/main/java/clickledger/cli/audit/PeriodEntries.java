@@ -1,71 +1,83 @@
 package clickledger.cli.audit;
 
+import clickledger.cli.api.ColumnPages;
+import clickledger.cli.api.Progress;
+import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
+import clickledger.core.replica.ShardId;
 import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.Table;
+import clickledger.server.billing.EntryColumns;
+import clickledger.server.http.ColumnPage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.util.List;
-import tools.jackson.databind.JsonNode;
+import java.util.Collections;
 
-/** Writes a sealed period's ledger entries for a warehouse. They come from the feed, which alone gives their revisions and totals. */
+/**
+ * Writes one ledger shard's entries of a sealed period for a warehouse. They come from its feed, which alone gives their
+ * revisions and totals.
+ */
 final class PeriodEntries {
-    private static final String DEFINITION = "entry_id VARCHAR, advertiser_id BIGINT, ad_id BIGINT,"
-            + " window_start TIMESTAMPTZ, revision BIGINT, reason VARCHAR, clicks_delta BIGINT, voided_delta BIGINT,"
-            + " cost_delta_micros DECIMAL(38,0), clicks BIGINT, voided BIGINT, cost_micros DECIMAL(38,0),"
-            + " billing_period DATE, watermark TIMESTAMPTZ, recorded_at TIMESTAMPTZ";
-    private static final List<String> COLUMNS = Table.columnsOf(DEFINITION);
+    static final String PREFIX = "ledger/entries-";
 
     private final ClickLedgerClient client;
-    private final String period;
-    private long writtenEntries;
+    private final LocalDate period;
+    private final ShardId shard;
+    private long publishedEntries;
+    private long firstMs = Long.MAX_VALUE;
+    private long fetchedEntries;
     private BigInteger writtenMicros = BigInteger.ZERO;
 
-    PeriodEntries(ClickLedgerClient client, LocalDate period) {
+    PeriodEntries(ClickLedgerClient client, LocalDate period, ShardId shard) {
         this.client = client;
-        this.period = period.toString();
+        this.period = period;
+        this.shard = shard;
+    }
+
+    /** Call it first. Returns how many entries the shard has published. */
+    long readPublishes() {
+        int entries = Table.PUBLISHES.columns().indexOf("entries");
+        int recordedAt = Table.PUBLISHES.columns().indexOf("recorded_at_ms");
+        try (ColumnPages pages = Exporter.pagesOf(client, period, shard, Table.PUBLISHES)) {
+            pages.forEachRemaining(page -> {
+                for (int row = 0; row < page.rows(); row++) {
+                    publishedEntries += page.number(entries);
+                    firstMs = Math.min(firstMs, page.number(recordedAt));
+                }
+            });
+        }
+        return publishedEntries;
     }
 
     /** Fails unless they are as many as were published, and add up to the sealed cost. */
-    void write(int ledgerShards, ExportWriter writer) throws IOException {
-        long entries = 0;
-        long firstMs = Long.MAX_VALUE;
-        for (int shard = 0; shard < ledgerShards; shard++) {
-            String path = "/v1/periods/" + period + "/ledger/ledger-" + shard + "/publishes?limit=10000";
-            for (JsonNode publish : client.list(path, "rows").toList()) {
-                entries += column(publish, "entries");
-                firstMs = Math.min(firstMs, column(publish, "recorded_at_ms"));
+    void write(BigInteger sealedMicros, ExportWriter writer, Progress progress) throws IOException {
+        String prefix = PREFIX + shard.index() + "-";
+        if (publishedEntries == 0) {
+            writer.addFiles(prefix, EntryColumns.DEFINITION, Collections.emptyIterator());
+        } else {
+            QueryString feed = QueryString.of("/v1/feed/%s/columns", shard.toString())
+                    .with("period", period)
+                    .with("since", firstMs);
+            try (ColumnPages pages = new ColumnPages(
+                    cursor -> new ColumnPage(ColumnPages.download(client, feed, cursor)), null, this::isLast)) {
+                writer.addFiles(prefix, EntryColumns.DEFINITION, new TablePages(pages, progress::add, this::noteMoney));
             }
         }
-        writer.addFiles(
-                "ledger/entries-",
-                DEFINITION,
-                entries == 0
-                        ? List.<List<String>>of().iterator()
-                        : client.list("/v1/feed?limit=10000&since=" + firstMs, "entries")
-                                .filter(entry -> entry.required("billing_period")
-                                        .asString()
-                                        .equals(period))
-                                .limit(entries)
-                                .map(this::row)
-                                .iterator());
-        BigInteger sealedMicros =
-                client.get("/v1/periods/" + period).required("cost_micros").bigIntegerValue();
-        if (writtenEntries != entries || !writtenMicros.equals(sealedMicros)) {
-            throw new IOException("the feed gave " + writtenEntries + " entries of " + writtenMicros
-                    + " micros, but the period has " + entries + " of " + sealedMicros);
+        if (fetchedEntries != publishedEntries || !writtenMicros.equals(sealedMicros)) {
+            throw new IOException("the feed of " + shard + " gave " + fetchedEntries + " entries of " + writtenMicros
+                    + " micros, but the period has " + publishedEntries + " of " + sealedMicros);
         }
     }
 
-    private List<String> row(JsonNode entry) {
-        writtenEntries++;
-        writtenMicros = writtenMicros.add(entry.required("cost_delta_micros").bigIntegerValue());
-        return COLUMNS.stream().map(column -> entry.required(column).asString()).toList();
+    private boolean isLast(ColumnPage page) {
+        fetchedEntries += page.rows();
+        return fetchedEntries >= publishedEntries || page.watermarkMs() != null;
     }
 
-    private static long column(JsonNode publish, String name) {
-        return Long.parseLong(
-                publish.required(Table.PUBLISHES.columns().indexOf(name)).stringValue());
+    private void noteMoney(BigInteger micros, int column) {
+        if (column == EntryColumns.COST_DELTA) {
+            writtenMicros = writtenMicros.add(micros);
+        }
     }
 }

@@ -9,23 +9,30 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 
 /** Runs an export's parts, a few at a time, and stops all at the first failure. */
 final class SideBySide {
-    private static final int THREADS = 6;
+    private static final int THREADS = 12;
+
+    interface Part {
+        void run() throws IOException;
+    }
 
     private SideBySide() {}
 
-    /** {@code onEnded} is called on the caller's thread. */
-    static <T> void run(List<Callable<T>> parts, Consumer<T> onEnded) throws IOException {
+    static void run(List<Part> parts) throws IOException {
         try (ExecutorService threads = Executors.newFixedThreadPool(
                 THREADS, Thread.ofPlatform().name("export-", 0).factory())) {
-            ExecutorCompletionService<T> running = new ExecutorCompletionService<>(threads);
-            parts.forEach(running::submit);
+            ExecutorCompletionService<Part> running = new ExecutorCompletionService<>(threads);
+            parts.stream()
+                    .<Callable<Part>>map(part -> () -> {
+                        part.run();
+                        return part;
+                    })
+                    .forEach(running::submit);
             try {
                 for (int left = parts.size(); left > 0; left--) {
-                    onEnded.accept(running.take().get());
+                    running.take().get();
                 }
             } catch (ExecutionException failure) {
                 threads.shutdownNow();

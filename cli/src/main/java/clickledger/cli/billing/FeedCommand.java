@@ -1,21 +1,25 @@
 package clickledger.cli.billing;
 
 import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Output;
+import clickledger.cli.api.Progress;
 import clickledger.client.ClickLedgerClient;
+import clickledger.server.billing.EntryColumns;
 import clickledger.server.billing.FeedCursor;
+import clickledger.server.http.ColumnPage;
+import clickledger.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger feed}. */
 @Command(
@@ -24,7 +28,6 @@ import tools.jackson.databind.JsonNode;
                 "Append all new ledger entries to an NDJSON file, each exactly once. It may be stopped at any time.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class FeedCommand implements Callable<Integer> {
-    static final int PAGE_ENTRIES = 10_000;
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
     @Parameters(paramLabel = "FILE", description = "The entries. FILE.cursor says where to go on.")
@@ -50,7 +53,7 @@ public final class FeedCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (ClickLedgerClient client = Downloads.open(cluster);
-                FeedFile file = FeedFile.open(path, cursor -> pageAfter(client, cursor))) {
+                FeedFile file = FeedFile.open(path, cursor -> asLines(pageAfter(client, cursor)))) {
             Outages outages = new Outages(follow, output);
             catchUp(client, file, outages);
             while (follow) {
@@ -61,42 +64,43 @@ public final class FeedCommand implements Callable<Integer> {
         return 0;
     }
 
-    private JsonNode pageAfter(ClickLedgerClient client, @Nullable String cursor) {
-        return client.get(QueryString.of("/v1/feed")
-                .with("limit", PAGE_ENTRIES)
-                .with("since", since)
-                .with("cursor", cursor == null ? null : FeedCursor.shortened(cursor))
-                .text());
+    private ColumnPage pageAfter(ClickLedgerClient client, @Nullable String cursor) {
+        return new ColumnPage(ColumnPages.download(
+                client,
+                QueryString.of("/v1/feed/columns").with("since", since),
+                cursor == null ? null : FeedCursor.shortened(cursor)));
     }
 
-    /** Returns the page that was fetched. Fetching one takes about as long as storing one. */
-    private static JsonNode appendWhileFetching(FeedFile file, JsonNode page, Callable<JsonNode> fetch)
-            throws IOException, InterruptedException {
-        FutureTask<JsonNode> next = new FutureTask<>(fetch);
-        Thread.ofVirtual().name("feed-fetch").start(next);
-        try {
-            file.append(page);
-            return next.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
-        } finally {
-            next.cancel(true);
-        }
+    private static FeedFile.Page asLines(ColumnPage page) {
+        return new FeedFile.Page(
+                Json.writeLines(Stream.generate(() -> EntryColumns.next(page))
+                        .limit(page.rows())
+                        .toList()),
+                page.nextCursor(),
+                page.watermarkMs() != null);
     }
 
-    private void catchUp(ClickLedgerClient client, FeedFile file, Outages outages)
-            throws IOException, InterruptedException {
-        JsonNode page = outages.outlast(() -> pageAfter(client, file.cursor()));
-        long entries = page.get("entries").size();
-        while (!page.get("caught_up").booleanValue()) {
-            String cursor = page.get("next_cursor").stringValue();
-            page = appendWhileFetching(file, page, () -> outages.outlast(() -> pageAfter(client, cursor)));
-            entries += page.get("entries").size();
+    private void catchUp(ClickLedgerClient client, FeedFile file, Outages outages) throws IOException {
+        Progress progress = output.progressOf("entries");
+        long entries = 0;
+        Long watermarkMs = null;
+        try (ColumnPages pages = new ColumnPages(
+                cursor -> outages.outlast(() -> pageAfter(client, cursor)),
+                file.cursor(),
+                page -> page.watermarkMs() != null)) {
+            while (watermarkMs == null) {
+                ColumnPage page = pages.next();
+                file.append(asLines(page));
+                entries += page.rows();
+                watermarkMs = page.watermarkMs();
+                if (watermarkMs == null) {
+                    progress.add(page.rows());
+                }
+            }
         }
-        file.append(page);
         if (entries > 0 || !follow) {
             output.report(
-                    new CaughtUp(entries, page.get("watermark").stringValue()),
+                    new CaughtUp(entries, Instant.ofEpochMilli(watermarkMs).toString()),
                     done -> output.line(
                             "appended %,d entries; complete for all that was received before %s",
                             done.entries(), done.watermark()));

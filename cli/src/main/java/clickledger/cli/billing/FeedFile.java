@@ -1,10 +1,10 @@
 package clickledger.cli.billing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import clickledger.server.billing.FeedRoute;
 import clickledger.storage.disk.Durable;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -45,8 +45,12 @@ final class FeedFile implements AutoCloseable {
 
     /** The feed. */
     interface Pages {
-        JsonNode after(@Nullable String cursor);
+        Page after(@Nullable String cursor);
     }
+
+    /** {@code lines} are its entries as NDJSON. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Page(byte[] lines, @Nullable String nextCursor, boolean caughtUp) {}
 
     /**
      * @param checksum of the last bytes before the mark, to tell this file from another; may be left out
@@ -97,7 +101,7 @@ final class FeedFile implements AutoCloseable {
             int lines = 0;
             for (String line = tail.readLine(); line != null; line = tail.readLine()) {
                 String written = line.split("\0", 2)[0];
-                if (++lines > FeedCommand.PAGE_ENTRIES
+                if (++lines > FeedRoute.MAX_COLUMN_ROWS
                         || !(written.startsWith(ENTRY_START) || ENTRY_START.startsWith(written))) {
                     return null;
                 }
@@ -150,14 +154,12 @@ final class FeedFile implements AutoCloseable {
         return mark.cursor();
     }
 
-    void append(JsonNode page) throws IOException {
+    void append(Page page) throws IOException {
         followRotation();
-        StringBuilder lines = new StringBuilder();
-        page.get("entries").forEach(entry -> lines.append(entry).append('\n'));
-        if (!lines.isEmpty()) {
-            write(ByteBuffer.wrap(lines.toString().getBytes(UTF_8)));
+        if (page.lines().length > 0) {
+            write(ByteBuffer.wrap(page.lines()));
         }
-        moveMark(page.get("next_cursor").stringValue());
+        moveMark(Objects.requireNonNull(page.nextCursor()));
     }
 
     @Override
@@ -233,11 +235,10 @@ final class FeedFile implements AutoCloseable {
         String cursor = mark.cursor();
         boolean caughtUp = false;
         while (!missing.isEmpty() && !caughtUp) {
-            JsonNode page = pages.after(cursor);
-            page.get("entries")
-                    .forEach(entry -> missing.remove(entry.get("entry_id").stringValue()));
-            cursor = page.get("next_cursor").stringValue();
-            caughtUp = page.get("caught_up").booleanValue();
+            Page page = pages.after(cursor);
+            ENTRY_ID.matcher(new String(page.lines(), ISO_8859_1)).results().forEach(id -> missing.remove(id.group(1)));
+            cursor = page.nextCursor();
+            caughtUp = page.caughtUp();
         }
         return missing.isEmpty() && cut.writer.size() == size;
     }

@@ -3,20 +3,24 @@ package clickledger.cli.fraud;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cli.api.ClusterOptions;
+import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Output;
+import clickledger.cli.api.Progress;
 import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
+import clickledger.server.fraud.RawClickColumns;
+import clickledger.server.fraud.RawClickRoutes.RawClick;
+import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Csv;
 import clickledger.server.http.CsvGuard;
+import clickledger.server.http.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** {@code clickledger clicks}. What it prints, {@code clickledger void} can read. */
 @Command(
@@ -34,7 +38,6 @@ public final class ClicksCommand implements Callable<Integer> {
             "received_at",
             "status",
             "void");
-    private static final int ROWS_A_WRITE = 1000;
 
     @Parameters(index = "0", paramLabel = "ADVERTISER", description = "The advertiser's id.")
     private String advertiser;
@@ -53,31 +56,47 @@ public final class ClicksCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        QueryString query = QueryString.of("/v1/advertisers/%s/ads/%s/clicks", advertiser, ad)
+        QueryString query = QueryString.of("/v1/advertisers/%s/ads/%s/clicks/columns", advertiser, ad)
                 .with("from", range.from)
                 .with("to", range.to)
-                .with("source", range.source)
-                .with("limit", 10_000);
-        try (ClickLedgerClient client = cluster.client().open()) {
-            Stream<JsonNode> clicks = client.list(query.text(), "clicks");
-            if (output.json()) {
-                clicks.forEach(output::printJson);
-            } else {
-                print(List.of(COLUMNS));
-                clicks.map(click -> COLUMNS.stream()
-                                .map(column -> click.hasNonNull(column)
-                                        ? CsvGuard.guarded(
-                                                column, click.get(column).asString())
-                                        : "")
-                                .toList())
-                        .gather(Gatherers.windowFixed(ROWS_A_WRITE))
-                        .forEach(this::print);
+                .with("source", range.source);
+        Progress progress = output.progressOf("rows");
+        try (ClickLedgerClient client = cluster.client().open();
+                ColumnPages pages = ColumnPages.of(client, query)) {
+            for (boolean isFirst = true; pages.hasNext(); isFirst = false) {
+                ColumnPage page = pages.next();
+                List<RawClick> clicks = Stream.generate(() -> RawClickColumns.next(page))
+                        .limit(page.rows())
+                        .toList();
+                if (output.json()) {
+                    print(Json.writeLines(clicks));
+                } else {
+                    if (isFirst) {
+                        print(Csv.guardedRows(List.of(COLUMNS)));
+                    }
+                    print(Csv.guardedRows(
+                            clicks.stream().map(ClicksCommand::row).toList()));
+                }
+                progress.add(page.rows());
             }
         }
         return 0;
     }
 
-    private void print(List<List<String>> rows) {
-        output.text(new String(Csv.guardedRows(rows), UTF_8));
+    private static List<Object> row(RawClick click) {
+        return List.of(
+                CsvGuard.guarded("click_id", click.clickId()),
+                click.advertiserId(),
+                click.adId(),
+                click.eventTime(),
+                click.costMicros(),
+                click.source() == null ? "" : CsvGuard.guarded("source", click.source()),
+                click.receivedAt(),
+                click.status(),
+                click.isVoid());
+    }
+
+    private void print(byte[] rows) {
+        output.text(new String(rows, UTF_8));
     }
 }

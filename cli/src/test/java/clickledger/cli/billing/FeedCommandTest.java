@@ -1,14 +1,17 @@
 package clickledger.cli.billing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
 import clickledger.cli.local.Polling;
+import clickledger.server.billing.EntryColumns;
+import clickledger.server.http.ColumnPage;
+import clickledger.server.http.ColumnWriter;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,14 +72,29 @@ class FeedCommandTest {
     /** Serves a feed with that many entries, one a page, whose cursor counts them. It refuses a reader that has two. */
     private int serve(int port, int entries) throws IOException {
         server = HttpServer.create(new InetSocketAddress(HOST, port), 0);
-        server.createContext("/v1/feed", exchange -> {
-            String query = exchange.getRequestURI().getQuery();
+        server.createContext("/v1/feed/columns", exchange -> {
+            String query = String.valueOf(exchange.getRequestURI().getQuery());
             int read = query.contains("cursor=") ? Integer.parseInt(query.replaceAll(".*cursor=", "")) : 0;
             int next = Math.min(read + 1, entries);
+            ColumnWriter page = EntryColumns.newPage();
+            if (next > read) {
+                page.text(Integer.toString(next))
+                        .number(7)
+                        .number(8)
+                        .number(0)
+                        .number(1)
+                        .text("late");
+                page.number(1)
+                        .number(0)
+                        .money(BigInteger.TEN)
+                        .number(1)
+                        .number(0)
+                        .money(BigInteger.TEN);
+                page.number(0).number(0).number(0);
+            }
+            exchange.getResponseHeaders().set("content-type", ColumnPage.CONTENT_TYPE);
             exchange.sendResponseHeaders(read == 2 ? 401 : 200, 0);
-            exchange.getResponseBody().write("""
-                    {"entries": [%s], "next_cursor": "%d", "caught_up": true, "watermark": "2027-01-05T12:00:00Z"}""".formatted(next > read ? "{\"entry_id\":\"" + next + "\"}" : "", next)
-                    .getBytes(UTF_8));
+            exchange.getResponseBody().write(page.finish(Integer.toString(next), 0L));
             exchange.close();
         });
         server.start();

@@ -1,5 +1,6 @@
 package clickledger.cli.billing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,8 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 class FeedFileTest {
     private Path file;
@@ -89,7 +88,7 @@ class FeedFileTest {
         Path rotated = file.resolveSibling("entries.1");
         try (FeedFile feed = open(file)) {
             Files.move(file, rotated);
-            feed.append(JsonMapper.shared().readTree("{\"entries\": [], \"next_cursor\": \"after 1\"}"));
+            feed.append(new FeedFile.Page(new byte[0], "after 1", true));
             if (afterACrash) {
                 crashAfterWriting(feed, "2");
             }
@@ -247,7 +246,7 @@ class FeedFileTest {
     private static FeedFile open(Path file) throws IOException {
         return FeedFile.open(file, cursor -> {
             int next = cursor == null ? 1 : Integer.parseInt(cursor.substring("after ".length())) + 1;
-            return page(Integer.toString(next)).asObject().put("caught_up", next == 3);
+            return new FeedFile.Page(page(Integer.toString(next)).lines(), "after " + next, next == 3);
         });
     }
 
@@ -266,7 +265,7 @@ class FeedFileTest {
 
     /** A page with no cursor fails between its entries and its mark. */
     private static void crashAfterWriting(FeedFile feed, String entryId) {
-        JsonNode page = JsonMapper.shared().readTree("{\"entries\": [" + line(entryId) + "]}");
+        FeedFile.Page page = new FeedFile.Page(line(entryId).getBytes(UTF_8), null, false);
         assertThatThrownBy(() -> feed.append(page)).isInstanceOf(RuntimeException.class);
     }
 
@@ -274,8 +273,7 @@ class FeedFileTest {
         return "{\"entry_id\":\"" + entryId + "\"}\n";
     }
 
-    private static JsonNode page(String entryId) {
-        return JsonMapper.shared()
-                .readTree("{\"entries\": [" + line(entryId) + "], \"next_cursor\": \"after " + entryId + "\"}");
+    private static FeedFile.Page page(String entryId) {
+        return new FeedFile.Page(line(entryId).getBytes(UTF_8), "after " + entryId, false);
     }
 }

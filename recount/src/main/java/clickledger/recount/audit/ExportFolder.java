@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +42,7 @@ public final class ExportFolder implements AutoCloseable {
         this.neighbours = neighbours;
         requireOwn(Hashing.of(seal));
         work = new WorkFolder(folder.resolve(WORK), folder);
-        add(Export.SEAL, seal);
+        add(Export.SEAL, seal, Hashing.of(seal));
     }
 
     /** Takes a sound copy of a file from an earlier run, another shard's folder or a neighbour, and says whether there was one. */
@@ -65,8 +66,9 @@ public final class ExportFolder implements AutoCloseable {
         return false;
     }
 
-    public void add(String name, byte[] content) throws IOException {
-        install(Files.write(draft(), content), name, Hashing.of(content));
+    /** The caller has found the content to have that hash. */
+    public void add(String name, byte[] content, String sha256) throws IOException {
+        install(Files.write(draft(), content), name, sha256);
     }
 
     /** Gives a finished {@link #draft} its name. */
@@ -77,6 +79,19 @@ public final class ExportFolder implements AutoCloseable {
     /** A new name for a working file or folder. */
     Path draft() {
         return work.draft();
+    }
+
+    /** Deletes the numbered files of a table that an earlier run wrote, and this one has not. */
+    public void dropOtherParts(String prefix) throws IOException {
+        Pattern part = Pattern.compile(Pattern.quote(prefix) + "[0-9-]+\\.parquet");
+        try (Stream<Path> files = Files.list(folder.resolve(prefix).getParent())) {
+            for (Path file : files.toList()) {
+                String name = folder.relativize(file).toString();
+                if (part.matcher(name).matches() && !hashes.containsKey(name)) {
+                    Files.delete(file);
+                }
+            }
+        }
     }
 
     /** Completes the export, and returns how many files it has. */

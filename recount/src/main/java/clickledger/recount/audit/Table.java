@@ -1,6 +1,5 @@
 package clickledger.recount.audit;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -52,13 +51,11 @@ public enum Table {
     }
 
     public List<String> columns() {
-        return columnsOf(definition);
+        return typedColumns().stream().map(Column::name).toList();
     }
 
-    public static List<String> columnsOf(String definition) {
-        return Arrays.stream(definition.split(", "))
-                .map(column -> column.substring(0, column.indexOf(' ')))
-                .toList();
+    public List<Column> typedColumns() {
+        return Column.allOf(definition);
     }
 
     /** The columns as {@code CREATE TABLE} takes them. */

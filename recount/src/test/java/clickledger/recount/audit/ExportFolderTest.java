@@ -62,7 +62,7 @@ class ExportFolderTest {
     @Test
     void finishesWhatAKilledRunLeft() throws IOException {
         try (ExportFolder folder = open(1)) {
-            folder.add(FILE, ROWS.getBytes(UTF_8));
+            folder.add(FILE, ROWS.getBytes(UTF_8), Hashing.of(ROWS.getBytes(UTF_8)));
         }
         assertThat(folder(1).resolve("SHA256SUMS")).doesNotExist();
         Path left = Files.createDirectories(folder(1).resolve(".unfinished/recount-7"));
@@ -102,7 +102,7 @@ class ExportFolderTest {
     void letsOneRunAtATimeWriteAnExport() throws IOException {
         try (ExportFolder first = open(1)) {
             assertThatThrownBy(() -> open(1)).hasMessageContaining("another export is being written");
-            first.add(FILE, ROWS.getBytes(UTF_8));
+            first.add(FILE, ROWS.getBytes(UTF_8), Hashing.of(ROWS.getBytes(UTF_8)));
             assertThat(export(2)).isTrue();
             assertThat(first.finish()).isEqualTo(3);
         }
@@ -131,7 +131,7 @@ class ExportFolderTest {
         try (ExportFolder folder = open(day)) {
             boolean reused = folder.reuse(FILE, Hashing.of(ROWS));
             if (!reused) {
-                folder.add(FILE, ROWS.getBytes(UTF_8));
+                folder.add(FILE, ROWS.getBytes(UTF_8), Hashing.of(ROWS.getBytes(UTF_8)));
             }
             folder.finish();
             return reused;

@@ -15,6 +15,7 @@ import clickledger.core.tokens.Role;
 import clickledger.recount.audit.Table;
 import clickledger.server.billing.SealCache;
 import clickledger.server.http.Call;
+import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Json;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
@@ -105,7 +106,14 @@ public final class AuditRoutes {
                         .audited()
                         .allow(Role.FINANCE)
                         .paged()
-                        .json(TableRows.class, this::table));
+                        .json(TableRows.class, this::asText),
+                Route.get("/v1/periods/{period}/ledger/{shard}/{table}/columns", "The same as columns, for the command")
+                        .audited()
+                        .allow(Role.FINANCE)
+                        .query(Parameter.CURSOR)
+                        .to(
+                                ColumnPage.CONTENT_TYPE,
+                                call -> read(call, Call.MAX_LIMIT).thenApply(Reply::columns)));
     }
 
     private CompletableFuture<Reply> seal(Call call) {
@@ -183,21 +191,31 @@ public final class AuditRoutes {
                 .thenApply(start -> new Reply(200, PARQUET, Map.of(), start, pieces));
     }
 
-    private CompletableFuture<TableRows> table(Call call) {
+    private CompletableFuture<TableRows> asText(Call call) {
+        Table table = tableOf(call);
+        return read(call, call.limit()).thenApply(bytes -> {
+            ColumnPage page = new ColumnPage(bytes);
+            return new TableRows(table.columns(), AuditTables.asText(table, page), page.nextCursor());
+        });
+    }
 
+    private static Table tableOf(Call call) {
         String label = call.text("table");
-        Table table = Arrays.stream(Table.values())
+        return Arrays.stream(Table.values())
                 .filter(known -> known.label().equals(label))
                 .findAny()
                 .orElseThrow(() -> new Refusal(Refusal.Code.NOT_FOUND, "an export has no such table"));
+    }
+
+    private CompletableFuture<byte[]> read(Call call, int limit) {
+        Table table = tableOf(call);
         ShardId shard = table == Table.CREDITS
                 ? node.shardNamed(call.text("shard"), List.of(ShardId.CONTROL))
                 : shard(call, ShardId.Kind.LEDGER);
-        Page page = new Page(call.limit(), call.optionalText("cursor"));
+        Page page = new Page(limit, call.optionalText("cursor"));
         return seals.of(call.period("period"))
                 .thenCompose(seal ->
-                        new AuditTables(node.forCall(call), call.caller(), seal, shard, formatting).read(table, page))
-                .thenApply(rows -> new TableRows(table.columns(), rows.rows(), rows.nextCursor()));
+                        new AuditTables(node.forCall(call), call.caller(), seal, shard, formatting).read(table, page));
     }
 
     private ShardId shard(Call call, ShardId.Kind kind) {

@@ -70,11 +70,8 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
 
     /** Whether this shard is to finish its slice before another has its turn. */
     static boolean mustStayAt(ShardId shard, ByShard<String> places) {
-        return isWithinSlice(numbersOf(places.get(shard)))
-                && places.values().stream()
-                                .filter(place -> isWithinSlice(numbersOf(place)))
-                                .count()
-                        > MAX_WITHIN_SLICES;
+        return isWithinSlice(places.get(shard))
+                && places.values().stream().filter(FeedCursor::isWithinSlice).count() > MAX_WITHIN_SLICES;
     }
 
     private byte[] pack(boolean isMarked) {
@@ -121,6 +118,10 @@ public record FeedCursor(String clusterId, int nextShard, ByShard<String> places
                         .filter(numbers -> numbers.length == PLACE_NUMBERS || numbers.length == DIGEST + 1)
                         .map(numbers -> Arrays.copyOf(numbers, DIGEST + 1))
                         .orElseThrow(FeedCursor::invalid);
+    }
+
+    static boolean isWithinSlice(String place) {
+        return isWithinSlice(numbersOf(place));
     }
 
     private static boolean isWithinSlice(long[] numbers) {

@@ -11,11 +11,13 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
 import clickledger.server.http.Call;
+import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Id;
 import clickledger.server.http.LogCursor;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;
 import clickledger.server.http.RenderPool;
+import clickledger.server.http.Reply;
 import clickledger.server.http.Route;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
@@ -43,7 +45,7 @@ public final class RawClickRoutes {
     private final NodeServices node;
 
     /** {@code status} is {@code click} or {@code duplicate}. Only a click can be void. */
-    record RawClick(
+    public record RawClick(
             String clickId,
             Id advertiserId,
             Id adId,
@@ -114,24 +116,37 @@ public final class RawClickRoutes {
 
     public List<Route> routes() {
         return List.of(
-                Route.get("/v1/advertisers/{advertiser}/ads/{ad}/clicks", "An ad's raw clicks and their duplicates")
-                        .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
-                        .query(
-                                Parameter.required("from", "Event times from this one on."),
-                                Parameter.required("to", "Event times before this one."),
-                                Parameter.optional("source", "Only this source's."))
-                        .paged()
-                        .rowsOfUpTo(WIDEST_ROW_BYTES)
-                        .json(RawClicks.class, this::clicks));
+                route("", "An ad's raw clicks and their duplicates").paged().json(RawClicks.class, this::clicks),
+                route("/columns", "The same as columns, for the command")
+                        .query(Parameter.CURSOR)
+                        .to(ColumnPage.CONTENT_TYPE, this::columns));
     }
 
-    private CompletableFuture<RawClicks> clicks(Call call) {
+    private static Route.Builder route(String suffix, String summary) {
+        return Route.get("/v1/advertisers/{advertiser}/ads/{ad}/clicks" + suffix, summary)
+                .allow(Role.ADVERTISER, Role.FRAUD, Role.FINANCE)
+                .query(
+                        Parameter.required("from", "Event times from this one on."),
+                        Parameter.required("to", "Event times before this one."),
+                        Parameter.optional("source", "Only this source's."))
+                .rowsOfUpTo(WIDEST_ROW_BYTES);
+    }
+
+    private ClickFilter filterOf(Call call) {
         long advertiserId = call.id("advertiser");
         call.caller().requireAdvertiser(advertiserId);
         TimeRange range = LedgerQueries.range(node, call).range();
-        ClickFilter filter =
-                new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
+        return new ClickFilter(advertiserId, call.id("ad"), call.optionalText("source"), range.fromMs(), range.toMs());
+    }
+
+    private CompletableFuture<RawClicks> clicks(Call call) {
+        ClickFilter filter = filterOf(call);
         return node.byMap(map -> fill(call, map, new Page(call), filter, LogCursor.of(call, map), SEARCHES_A_PAGE));
+    }
+
+    private CompletableFuture<Reply> columns(Call call) {
+        ClickFilter filter = filterOf(call);
+        return node.byMap(map -> RawClickColumns.page(node, call, map, filter)).thenApply(Reply::columns);
     }
 
     private CompletableFuture<RawClicks> fill(

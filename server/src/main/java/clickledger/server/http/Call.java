@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A request, as a handler sees it. A getter throws a {@link Problem} if the client's value is missing or bad. */
 public final class Call {
     private static final int DEFAULT_LIMIT = 1_000;
-    static final int MAX_LIMIT = 10_000;
+    public static final int MAX_LIMIT = 10_000;
     /** A plus sign that the client didn't escape arrives as a space. */
     private static final Pattern SPACE_BEFORE_OFFSET = Pattern.compile("(:\\d\\d(?:\\.\\d+)?) (?=\\d\\d:\\d\\d$)");
 

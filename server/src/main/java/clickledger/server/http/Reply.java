@@ -43,6 +43,10 @@ public record Reply(
         return of(status, Json.CONTENT_TYPE, Json.write(view));
     }
 
+    public static Reply columns(byte[] page) {
+        return of(200, ColumnPage.CONTENT_TYPE, page);
+    }
+
     /** Each further piece is a step of the read. */
     Reply whileWanted(Call call) {
         Chunks all = rest;

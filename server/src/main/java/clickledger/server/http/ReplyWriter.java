@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.cluster.machine.Elapsed;
 import clickledger.cluster.machine.SharedBuffer;
+import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import io.netty.buffer.ByteBuf;
@@ -173,12 +174,10 @@ final class ReplyWriter {
         Futures.orLog(CompletableFuture.completedFuture(rest)
                 .thenApply(Reply.Chunks::next)
                 .thenCompose(Function.<CompletableFuture<Optional<byte[]>>>identity())
-                .whenCompleteAsync(
+                .handleAsync(
                         (piece, failure) -> {
                             if (failure != null) {
-                                LOG.warn(
-                                        "A streamed answer was cut off: {}",
-                                        Refusal.of(failure).getMessage());
+                                logCut(failure);
                                 done.tryFailure(failure);
                             } else if (piece.isEmpty()) {
                                 channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(end)), done)
@@ -190,8 +189,19 @@ final class ReplyWriter {
                             } else {
                                 pull(rest, end, done, wroteAtNs);
                             }
+                            return Done.DONE;
                         },
                         ((NetworkLoop) channel.eventLoop())::unlessStopped));
+    }
+
+    /** A client may leave at any time, and a shard may refuse. Anything else is a bug, and gets its stack trace. */
+    private void logCut(Throwable failure) {
+        Throwable cause = Refusal.unwrap(failure);
+        if (!(cause instanceof Refusal || cause instanceof Problem)) {
+            LOG.error("A streamed answer was cut off", cause);
+        } else if (channel.isActive() && !(channel instanceof DuplexChannel duplex && duplex.isInputShutdown())) {
+            LOG.warn("A streamed answer was cut off: {}", cause.getMessage());
+        }
     }
 
     /** While a body has nothing to write, no failed write can tell that its client has gone. */

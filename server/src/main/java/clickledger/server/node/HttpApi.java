@@ -145,7 +145,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new CampaignRoutes(node).routes());
         routes.add(new CampaignSpendRoute(node).route());
         routes.addAll(new CountDownloads(node).routes());
-        routes.add(new FeedRoute(node).route());
+        routes.addAll(new FeedRoute(node).routes());
         routes.add(new SpendRoute(node).route());
         routes.add(new RunningTotalRoute(node).route());
         routes.add(new AfterSealRoute(node, seals).route());

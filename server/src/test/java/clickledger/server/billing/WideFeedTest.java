@@ -10,6 +10,7 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
+import clickledger.server.http.ColumnPage;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.TestClient;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class WideFeedTest {
 
     private FakeCluster cluster;
     private boolean marks;
+    private int mostEntries = ENTRIES;
 
     /** As the last release wrote it. */
     record FeedCursor(String clusterId, int nextShard, List<String> places) {}
@@ -56,6 +59,31 @@ class WideFeedTest {
         marks = true;
         start(shards);
         assertThat(readFrom("")).hasSize(shards * ENTRIES).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100, 512})
+    void pagesOfColumnsGiveEachEntryOnceAndTakeTurnsWithThoseOfJson(int shards) {
+        marks = true;
+        mostEntries = 7;
+        start(shards);
+        List<String> ids = new ArrayList<>();
+        TestClient client = cluster.client();
+        for (String cursor = ""; ; ) {
+            JsonNode json = client.get("/v1/feed?limit=5&cursor=" + cursor).json();
+            json.required("entries")
+                    .forEach(entry -> ids.add(entry.get("entry_id").asString()));
+            ColumnPage page = new ColumnPage(client.download(
+                    "/v1/feed/columns?cursor=" + json.get("next_cursor").asString()));
+            IntStream.range(0, page.rows())
+                    .forEach(_ -> ids.add(EntryColumns.next(page).entryId()));
+            cursor = page.nextCursor();
+            assertThat(cursor).hasSizeLessThanOrEqualTo(7000);
+            if (page.watermarkMs() != null) {
+                break;
+            }
+        }
+        assertThat(ids).hasSize(shards * ENTRIES).doesNotHaveDuplicates();
     }
 
     @Test
@@ -121,7 +149,7 @@ class WideFeedTest {
                 : Cursors.decode(PLACES, place, long[].class).orElseThrow();
         long from = numbers[0] > PUBLISHES ? ENTRIES : numbers[5];
         assertThat(from == 0 || placeAfter(from).equals(place)).isTrue();
-        long to = Math.min(ENTRIES, from + request.page().limit());
+        long to = Math.min(ENTRIES, from + Math.min(mostEntries, request.page().limit()));
         List<LedgerEntry> entries = LongStream.rangeClosed(from + 1, to)
                 .mapToObj(revision -> new LedgerEntry(
                         FIRST_ID + shard.index(),

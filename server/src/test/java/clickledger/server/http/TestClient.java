@@ -69,6 +69,15 @@ public record TestClient(int port, String token) {
         return send("GET", path, new byte[0]).join();
     }
 
+    public byte[] download(String path) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                .join()
+                .body();
+    }
+
     public Answer post(String path, String json) {
         return post(path, json.getBytes(UTF_8), "Content-Type", "application/json");
     }

@@ -54,6 +54,8 @@ class RolesTest {
             GET /v1/advertisers/{advertiser}/counts.csv: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ads.csv: advertiser fraud finance operator
             GET /v1/feed: finance operator
+            GET /v1/feed/columns: finance operator
+            GET /v1/feed/{shard}/columns: finance operator
             GET /v1/spend: finance spend operator
             GET /v1/periods/{period}/invoices/{advertiser}/lines/{ad}/{service_period}: advertiser finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
@@ -99,6 +101,7 @@ class RolesTest {
             GET /v1/periods/{period}/conflicts: fraud finance operator
             GET /v1/periods/{period}/unmatched: fraud finance operator
             GET /v1/advertisers/{advertiser}/ads/{ad}/clicks: advertiser fraud finance operator
+            GET /v1/advertisers/{advertiser}/ads/{ad}/clicks/columns: advertiser fraud finance operator
             POST /v1/rules/preview: fraud operator
             POST /v1/rules: fraud operator
             GET /v1/rules: fraud finance operator
@@ -108,6 +111,7 @@ class RolesTest {
             GET /v1/archive: fraud finance operator
             GET /v1/archive/{shard}/{name}: fraud finance operator
             GET /v1/periods/{period}/ledger/{shard}/{table}: finance operator
+            GET /v1/periods/{period}/ledger/{shard}/{table}/columns: finance operator
             GET /v1/nodes: operator
             POST /v1/nodes: operator
             POST /v1/nodes/{node}/address: operator
