@@ -1,9 +1,9 @@
 package clickledger.cli.audit;
 
-import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
 import clickledger.cli.audit.SideBySide.Part;
+import clickledger.cli.billing.ColumnPages;
 import clickledger.cli.billing.QueryString;
 import clickledger.client.ApiException;
 import clickledger.client.ClickLedgerClient;

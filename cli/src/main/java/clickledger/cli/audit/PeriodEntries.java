@@ -1,7 +1,7 @@
 package clickledger.cli.audit;
 
-import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Progress;
+import clickledger.cli.billing.ColumnPages;
 import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
 import clickledger.core.replica.ShardId;

@@ -1,6 +1,6 @@
 package clickledger.cli.audit;
 
-import clickledger.cli.api.ColumnPages;
+import clickledger.cli.billing.ColumnPages;
 import clickledger.recount.audit.TablePage;
 import clickledger.server.http.ColumnPage;
 import java.math.BigInteger;

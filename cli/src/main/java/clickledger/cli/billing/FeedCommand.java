@@ -1,7 +1,6 @@
 package clickledger.cli.billing;
 
 import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
 import clickledger.client.ClickLedgerClient;

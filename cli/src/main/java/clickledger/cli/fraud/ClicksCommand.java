@@ -3,9 +3,9 @@ package clickledger.cli.fraud;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import clickledger.cli.api.ClusterOptions;
-import clickledger.cli.api.ColumnPages;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
+import clickledger.cli.billing.ColumnPages;
 import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.fraud.RawClickColumns;

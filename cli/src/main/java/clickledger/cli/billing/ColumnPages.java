@@ -1,6 +1,5 @@
-package clickledger.cli.api;
+package clickledger.cli.billing;
 
-import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.http.ColumnPage;
 import java.util.Iterator;
