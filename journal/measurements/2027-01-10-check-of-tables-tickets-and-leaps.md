@@ -49,7 +49,7 @@ The script took version 0 of the nodes' list for no answer, so the growth was as
 ## What was found
 
 - **A backfill's repeat can outlast its ticket.** A node repeats a backfill for 12 s, but a shard remembers answers for 6 s (`RecentWrites.KEEP_MS`). With the node deaf for 8 s, 100 of 100 new clicks were stored twice and
-  answered `duplicate`. With 3 s none was. Counts stay exact. It is not fixed; 14 s should cure it. `backfill_repeat.py` shows it. Cutting off only the leader did not.
+  answered `duplicate`. With 3 s none was. Counts stay exact. It was fixed later that day, by remembering them for 14 s. `backfill_repeat.py` shows it. Cutting off only the leader did not.
 - **One node died with no line in its log,** in the first run, while it started with spoiled tables and about when it was paused. Its exit code was not recorded. Started by hand on the same folder, it recovered.
   The shell that had launched the run ended in that second, so a signal from outside is the best guess, and is unproven. The load now prints exit codes. No node died in any later run.
 - Two voids were stored twice as the lead moved. Their request also had retractions that found no void, which is the documented exception.

@@ -29,6 +29,9 @@ final class AttemptLookups {
     /** A request whose reads have not begun by then is refused, so that its sender hears before it times out. */
     private static final long MAX_WAIT_MS = 1000;
 
+    /** A backfill that has spent longer on files for its repeat is refused too. If it were stored unheard, its repeat would be all duplicates. */
+    private static final long MAX_PREPARING_MS = 4000;
+
     private static final class Waiting {
         final Pending.Attempts request;
         final List<Runnable> reads;
@@ -159,7 +162,12 @@ final class AttemptLookups {
             readsAreQuick = tookMs <= QUICK_MS;
         }
         beginReads();
-        if (++one.made == one.reads.size()) {
+        if (++one.made < one.reads.size()) {
+            return;
+        }
+        if (one.request.probe().hasPrepared() && loop.elapsedMs() - one.sinceMs > MAX_PREPARING_MS) {
+            overloaded.accept(leave(one));
+        } else {
             finish(leave(one));
         }
     }

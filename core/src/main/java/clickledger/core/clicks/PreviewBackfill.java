@@ -30,6 +30,7 @@ public record PreviewBackfill(byte[] rows) implements Request<Stored> {
 
     private Stored search(IdHistory history, long stampMs) {
         List<Attempt> attempts = WritePart.attempts(rows);
+        var _ = history.prepareNearStored(attempts);
         BitSet nearStored = history.nearStored(attempts, 0);
         byte[] statuses = new byte[attempts.size()];
         for (int place = 0; place < statuses.length; place++) {

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  * it has forgotten is stored again, and its items are duplicates.
  */
 final class RecentWrites {
-    /** A node repeats a write for 4 s. Only a backfill's repeats can come later. */
-    private static final long KEEP_MS = 6000;
+    /** A node repeats a backfill for 12 s, and any other write for 4 s. */
+    private static final long KEEP_MS = 14_000;
 
     private static final int MAX_BYTES = 8 << 20;
 

@@ -10,7 +10,9 @@ import java.util.zip.CRC32C;
  */
 public record CheckedFile(FileStore store, FileRef ref) {
     private static final int BLOCK_BYTES = 1024;
-    private static final int CONTENT_BYTES = BLOCK_BYTES - Integer.BYTES;
+
+    /** A read of so many bytes, at a multiple of it, costs least. */
+    public static final int CONTENT_BYTES = BLOCK_BYTES - Integer.BYTES;
 
     /** A longer read gets a buffer of its own, so that no thread keeps much memory. */
     private static final int KEPT_BYTES = 128 << 10;

@@ -19,6 +19,7 @@ final class BackfillProbe implements Runnable {
     private final List<Attempt> attempts = new ArrayList<>();
     private final BitSet near = new BitSet();
     private long searchedTo;
+    private boolean hasPrepared;
     private @Nullable RuntimeException failure;
 
     /** Until it has been searched, since it keeps segments in memory. */
@@ -32,11 +33,16 @@ final class BackfillProbe implements Runnable {
     @Override
     public void run() {
         try {
+            hasPrepared = atArrival != null && atArrival.prepareNearStored(attempts());
             finishArrival();
         } catch (DamagedFileException | Refusal met) {
             // The loop throws it, and has the file repaired.
             failure = met;
         }
+    }
+
+    boolean hasPrepared() {
+        return hasPrepared;
     }
 
     void finishArrival() {
@@ -59,13 +65,8 @@ final class BackfillProbe implements Runnable {
 
     /** The places of the rows that are near a stored attempt. */
     BitSet search(IdHistory history) {
-        if (attempts.isEmpty()) {
-            for (AttemptRows row = rows.again(); row.next(); ) {
-                attempts.add(row.toAttempt());
-            }
-        }
         if (searchedTo < history.endPosition()) {
-            int[] places = IntStream.range(0, attempts.size())
+            int[] places = IntStream.range(0, attempts().size())
                     .filter(place -> !near.get(place))
                     .toArray();
             history.nearStored(Arrays.stream(places).mapToObj(attempts::get).toList(), searchedTo).stream()
@@ -73,5 +74,14 @@ final class BackfillProbe implements Runnable {
             searchedTo = history.endPosition();
         }
         return near;
+    }
+
+    private List<Attempt> attempts() {
+        if (attempts.isEmpty()) {
+            for (AttemptRows row = rows.again(); row.next(); ) {
+                attempts.add(row.toAttempt());
+            }
+        }
+        return attempts;
     }
 }

@@ -8,17 +8,23 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The searches of a history that go by event time, since a backfilled row's stamp says little of that. */
-record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters filters) {
+record BackfillSearch(SegmentHistory history, ArchivedRows archive, IdMaps maps) {
     Map<IdHistory.ClickKey, StoredAttempt> clicks(List<IdHistory.ClickKey> keys) {
         Set<IdHistory.ClickKey> wanted = Set.copyOf(keys);
         SoughtIds sought = SoughtIds.of(keys, history);
@@ -39,27 +45,67 @@ record BackfillSearch(SegmentHistory history, ArchivedRows archive, OldIdFilters
         return found;
     }
 
+    /** As {@link IdHistory#prepareNearStored}. */
+    boolean prepare(List<Attempt> attempts) {
+        SoughtIds all = soughtOf(attempts);
+        int[] indexes = indexesNear(all, 0);
+        maps.cover(history, indexes);
+        List<IdMap> held = maps.hold(history, indexes);
+        try {
+            Set<IdMap.Stripe> wanting = new LinkedHashSet<>();
+            for (IdMap map : held) {
+                Arrays.stream(all.hashes(map::mayBeNear))
+                        .mapToObj(map::stripeOf)
+                        .filter(IdMap.Stripe::isWanting)
+                        .forEachOrdered(wanting::add);
+            }
+            maps.make(wanting);
+            return !wanting.isEmpty();
+        } finally {
+            maps.release(held);
+        }
+    }
+
     /** The newest segments come first, since they settle the repeat of a request, and the next part of a backlog. */
     BitSet nearStored(List<Attempt> attempts, long fromPosition) {
-        SoughtIds all =
-                SoughtIds.of(attempts.stream().map(BackfillSearch::keyOf).toList(), history);
+        SoughtIds all = soughtOf(attempts);
         UnsettledRows rows = new UnsettledRows(attempts, history::hashOf);
-        OldIdFilters.Search search = (index, hashes) -> {
-            int row = (int) Math.max(0, fromPosition - history.info(index).firstPosition());
-            while (row >= 0) {
-                row = settle(index, rows.beginPass(hashes), row, rows);
+        int[] indexes = indexesNear(all, fromPosition);
+        List<IdMap> held = maps.hold(history, indexes);
+        try {
+            Deque<IdMap> unasked = new ArrayDeque<>(held);
+            Map<Long, SoughtIds> led = Map.of();
+            for (int age = indexes.length - 1; age >= 0; age--) {
+                SegmentInfo info = history.info(indexes[age]);
+                if (!unasked.isEmpty() && info.number() < unasked.getLast().end) {
+                    led = all.bySegment(unasked.removeLast(), rows::isSought);
+                }
+                long[] hashes = led.getOrDefault(info.number(), all).near(info);
+                int row = (int) Math.max(0, fromPosition - info.firstPosition());
+                while (row >= 0) {
+                    row = settle(indexes[age], rows.beginPass(hashes), row, rows);
+                }
             }
-        };
-        if (fromPosition == 0) {
-            filters.narrow(history, all, search);
-        } else {
-            for (int index = history.segments() - 1;
-                    index >= 0 && history.info(index).endPosition() > fromPosition;
-                    index--) {
-                search.in(index, all.near(history.info(index)));
-            }
+        } finally {
+            maps.release(held);
         }
         return rows.near();
+    }
+
+    private SoughtIds soughtOf(List<Attempt> attempts) {
+        return SoughtIds.of(attempts.stream().map(BackfillSearch::keyOf).toList(), history);
+    }
+
+    /** Of the segments with rows from that position on that may have an event near the times sought, rising. */
+    private int[] indexesNear(SoughtIds all, long fromPosition) {
+        LongSummaryStatistics times = Arrays.stream(all.eventTimesMs()).summaryStatistics();
+        return IntStream.range(
+                        Math.max(0, history.indexOf(fromPosition)), times.getCount() == 0 ? 0 : history.segments())
+                .filter(index -> history.info(index).endPosition() > fromPosition
+                        && history.info(index)
+                                .mayHaveEvents(
+                                        times.getMin() - ClickRules.HORIZON_MS, times.getMax() + ClickRules.HORIZON_MS))
+                .toArray();
     }
 
     /** Whether an ordinary attempt with this stamp would repeat a stored one. Newest first, it passes only the rows since the last such. */

@@ -42,6 +42,10 @@ final class Formats {
         return PREFIX + number + SPILL_SUFFIX;
     }
 
+    static String mapName(long serial, HashRange stripe) {
+        return PREFIX + serial + "-" + stripe.prefix() + ".map";
+    }
+
     static String stripeName(HashRange stripe) {
         return STRIPE_PREFIX + stripe.prefix() + FileStore.CACHE_SUFFIX;
     }

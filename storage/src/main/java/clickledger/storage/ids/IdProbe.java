@@ -93,6 +93,11 @@ final class IdProbe implements IdIndex.Probe {
     }
 
     @Override
+    public boolean hasPrepared() {
+        return backfill != null && backfill.hasPrepared();
+    }
+
+    @Override
     public void believe(Repeats found) {
         if (backfill != null) {
             backfill.believe(found.duplicates());

@@ -67,6 +67,10 @@ final class Segment implements RawSegment, DecidedSegment {
         return written != null ? written : writeOnce();
     }
 
+    boolean hasLocatorFile() {
+        return locatorRef != null;
+    }
+
     /** Writes it first, if need be. */
     LocatorFile locatorFile() {
         LocatorFile open = openLocator;

@@ -52,7 +52,7 @@ final class SegmentHistory implements IdHistory {
     private final RowMarks openMarks;
     private final BufferedRows openRows;
     private final long lastBackfillMs;
-    private final OldIdFilters filters;
+    private final IdMaps maps;
 
     SegmentHistory(
             IdHash hash,
@@ -60,9 +60,9 @@ final class SegmentHistory implements IdHistory {
             List<Segment> rolled,
             SegmentBuffer open,
             long lastBackfillMs,
-            OldIdFilters filters) {
+            IdMaps maps) {
         this.lastBackfillMs = lastBackfillMs;
-        this.filters = filters;
+        this.maps = maps;
         this.hash = hash;
         this.archive = archive;
         this.rolled = rolled;
@@ -104,6 +104,11 @@ final class SegmentHistory implements IdHistory {
     @Override
     public boolean hasBackfillSince(long stampMs) {
         return lastBackfillMs >= stampMs;
+    }
+
+    @Override
+    public boolean prepareNearStored(List<Attempt> attempts) {
+        return backfillSearch().prepare(attempts);
     }
 
     @Override
@@ -296,7 +301,7 @@ final class SegmentHistory implements IdHistory {
     }
 
     BackfillSearch backfillSearch() {
-        return new BackfillSearch(this, archive, filters);
+        return new BackfillSearch(this, archive, maps);
     }
 
     List<StoredAttempt> read(int index, List<Match> matches) {
@@ -334,6 +339,14 @@ final class SegmentHistory implements IdHistory {
 
     SegmentInfo info(int index) {
         return index < rolled.size() ? rolled.get(index).info() : openInfo;
+    }
+
+    List<Segment> rolled(int fromIndex, int endIndex) {
+        return rolled.subList(fromIndex, endIndex);
+    }
+
+    boolean hasLocatorFile(int index) {
+        return index < rolled.size() && rolled.get(index).hasLocatorFile();
     }
 
     LocatorFile locatorFile(int rolledIndex) {

@@ -68,7 +68,7 @@ public final class SegmentedIdIndex implements IdIndex {
     private final BusyLocators busyLocators;
     private final IdFinder finder;
     private final EntryLookup lookup;
-    private final OldIdFilters filters;
+    private final IdMaps maps;
     private final AttemptColumns rows = new AttemptColumns();
 
     /** No backfilled attempt has a later stamp. */
@@ -105,7 +105,7 @@ public final class SegmentedIdIndex implements IdIndex {
         busyLocators = new BusyLocators(() -> bufferBudgetBytes.getAsLong() / 4);
         finder = new IdFinder(segments, table, busyLocators);
         lookup = new EntryLookup(hash, segments, finder);
-        filters = new OldIdFilters(() -> bufferBudgetBytes.getAsLong() / 4);
+        maps = new IdMaps(files, settings.shape());
         lastBackfillMs = state.segments().stream()
                 .map(Segment::info)
                 .filter(info -> info.backfilled() != null)
@@ -316,7 +316,7 @@ public final class SegmentedIdIndex implements IdIndex {
     @Override
     public void expire(long stampMs) {
         segments.expire(stampMs);
-        filters.expire(stampMs);
+        maps.expire(stampMs);
         busyLocators.advanceTo(stampMs);
     }
 
@@ -345,7 +345,7 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     private SegmentHistory segmentHistory() {
-        return new SegmentHistory(hash, archive, segments.rolled(), segments.open(), lastBackfillMs, filters);
+        return new SegmentHistory(hash, archive, segments.rolled(), segments.open(), lastBackfillMs, maps);
     }
 
     @Override
@@ -359,12 +359,13 @@ public final class SegmentedIdIndex implements IdIndex {
 
     @Override
     public long memoryBytes() {
-        return table.memoryBytes() + segments.memoryBytes() + filters.memoryBytes();
+        return table.memoryBytes() + segments.memoryBytes();
     }
 
     @Override
     public void close() {
         table.close();
+        maps.close();
     }
 
     long tableBytes() {

@@ -42,10 +42,13 @@ final class UnsettledRows {
         byId.keySet().forEach(clickId -> idsByHash.addTo(hashOf.applyAsLong(clickId), 1));
     }
 
+    boolean isSought(long hash) {
+        return idsByHash.get(hash) > 0;
+    }
+
     /** Gives those of the distinct hashes that are still sought. */
     long[] beginPass(long[] hashes) {
-        long[] sought =
-                Arrays.stream(hashes).filter(hash -> idsByHash.get(hash) > 0).toArray();
+        long[] sought = Arrays.stream(hashes).filter(this::isSought).toArray();
         hashesLeftInPass = sought.length;
         spareReads = SPARE_READS + (long) SegmentHistory.ROWS_A_LOOKUP * sought.length;
         return sought;

@@ -31,6 +31,14 @@ final class Words {
         return word;
     }
 
+    static short getTwo(byte[] bytes, int at) {
+        return (short) SHORTS.get(bytes, at);
+    }
+
+    static void setTwo(byte[] bytes, int at, short value) {
+        SHORTS.set(bytes, at, value);
+    }
+
     /** Writes the word's six lowest bytes. */
     static void setSix(byte[] bytes, int at, long word) {
         INTS.set(bytes, at, (int) word);

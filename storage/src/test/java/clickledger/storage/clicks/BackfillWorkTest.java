@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
@@ -200,6 +201,31 @@ class BackfillWorkTest {
                 .containsExactly(ACCEPTED);
 
         assertThat(history.idsRead).isBetween(1L, 10L);
+    }
+
+    @Test
+    void aRowThatHasWaitedLongForMapsIsNotStoredSoItsRepeatIsNew() {
+        for (int segment = 0; segment < 4; segment++) {
+            shard.store(click("c" + segment));
+            shard.call(new SaveCheckpoint());
+        }
+        shard.loop().holdBackground(true);
+        CompletableFuture<Stored> first = shard.send(LoneShard.request(List.of(row("new"))));
+        shard.loop().run(13_000);
+        shard.loop().holdBackground(false);
+
+        assertThatThrownBy(() -> shard.await(first)).hasMessageContaining("map its old ids");
+        assertThat(shard.store(row("new"), row("c1"))).containsExactly(ACCEPTED, DUPLICATE);
+    }
+
+    @Test
+    void aNodesLastRepeatOfABackfillGetsTheFirstAnswer() {
+        StoreAttempts write = LoneShard.request(List.of(row("new"))).withTicket(7);
+        shard.call(write);
+
+        shard.loop().run(12_000);
+
+        assertThat(LoneShard.statuses(shard.call(write))).containsExactly(ACCEPTED);
     }
 
     private void storeAnOldBacklogOfTheStuckId() {

@@ -80,6 +80,9 @@ public interface IdHistory {
     /** A {@link #sweepStep} that passes over the segments with no valid backfilled attempt. */
     long backfillsStep(List<? extends Seeker> seekers, long fromPosition);
 
+    /** Writes the files that make {@link #nearStored} quick for these attempts, and tells whether any was missing. That may take seconds. */
+    boolean prepareNearStored(List<Attempt> attempts);
+
     /** The places of the attempts whose id has a valid one, at or after a position, with an event time within the horizon. */
     BitSet nearStored(List<Attempt> attempts, long fromPosition);
 

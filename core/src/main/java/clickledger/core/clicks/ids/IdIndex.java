@@ -92,6 +92,9 @@ public interface IdIndex extends AutoCloseable {
         /** Whether they are a moment's work if the files are cached. */
         boolean needsFewReads();
 
+        /** Whether its reads have included work that a repeat of its attempts is spared. */
+        boolean hasPrepared();
+
         /** Spares its backfilled attempts their search, given what a lookup found at this position and stamp before a roll. */
         void believe(Repeats found);
     }
