@@ -5,14 +5,22 @@ record Cell(String text, Form form) {
     enum Form {
         /** A CSV value or a JSON number, which may be what some program made of another value, or of none. */
         PLAIN,
-        /** A JSON string. The file had {@code null} to say that there is no value, and didn't use it. */
+        /** A string of JSON or Parquet. The file had {@code null} to say that there is no value, and didn't use it. */
         STRING,
         /** Marked as meant exactly so: by {@link CsvGuard}, or by being a click or credit as the API lists it. */
         EXACT,
+        /** A Parquet timestamp, as epoch milliseconds. */
+        INSTANT,
+        /** The same of one with no zone, as if that were UTC. */
+        LOCAL_TIME,
         /** A JSON object, array or boolean, which no field takes. */
         OTHER,
         /** Of a column that is not read, but may refuse its row. A row has it under the name that was written. */
         STRAY
+    }
+
+    boolean isTimestamp() {
+        return form == Form.INSTANT || form == Form.LOCAL_TIME;
     }
 
     /** For two stray columns with one name. */

@@ -1,17 +1,13 @@
 package clickledger.cli.files;
 
 import clickledger.cli.files.CsvSplitter.Line;
-import clickledger.server.http.Artifacts;
-import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Values;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * CSV with a header. The header is the first line with the {@link IdColumn}, and its separator is the file's. Files
@@ -23,9 +19,6 @@ final class CsvRows implements RowSource {
     private static final List<String> NUMBERS =
             List.of("advertiser_id", "ad_id", "event_time", "cost_micros", "amount_micros");
 
-    /** How an export tells a spreadsheet to leave a value as text. */
-    private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"\\z");
-
     private static final Pattern JSON_START = Pattern.compile("\\s*(?:\\[\\s*)?(?:\\{\\s*\"|[\\[{]\\s*\\z)");
 
     private final CsvSplitter lines;
@@ -36,7 +29,7 @@ final class CsvRows implements RowSource {
     private final List<Line> aboveHeader = new ArrayList<>();
     private final List<Line> readAhead = new ArrayList<>();
     private CsvHeader header;
-    private ShiftRule shifts;
+    private CsvValues values;
 
     /** Whether the header's first rows could be the rest of a report's title. */
     private boolean mayBeInTitle;
@@ -151,7 +144,7 @@ final class CsvRows implements RowSource {
 
     /** A line above the header is never sent. It is a title, or a row that a sort has put there. */
     private void passOver(Line line, Listener listener) {
-        Map<String, Cell> cells = cells(line);
+        Map<String, Cell> cells = values.cells(line);
         cells.values()
                 .removeIf(cell -> cell.form() == Cell.Form.STRAY && cell.text().isEmpty());
         long valid = validNumbers(cells);
@@ -199,7 +192,8 @@ final class CsvRows implements RowSource {
     private void takeHeader(Line line) throws IOException {
         header = CsvHeader.of(line, fields);
         hasToldOfColumns = false;
-        shifts = new ShiftRule(header, separator);
+        ShiftRule shifts = new ShiftRule(header, separator);
+        values = new CsvValues(header, separator, shifts, fields, options);
         String doubt = options.padded ? null : shifts.doubtOfHeader();
         if (doubt != null) {
             throw new IOException("the header on line " + line.number() + " " + doubt);
@@ -214,7 +208,7 @@ final class CsvRows implements RowSource {
         if (!LaterHeaders.mentionsId(line, header)) {
             return false;
         }
-        if (!header.fits(line) || joinsRows(line)) {
+        if (!header.fits(line) || values.joinsRows(line)) {
             return LaterHeaders.mayBeWithin(line, header);
         }
         // A column may be called 2027.
@@ -222,7 +216,7 @@ final class CsvRows implements RowSource {
     }
 
     private boolean hasData(Line line) {
-        Map<String, Cell> cells = cells(line);
+        Map<String, Cell> cells = values.cells(line);
         Cell action = cells.get(WantedFields.ACTION);
         return validNumbers(cells) > 0
                 || LaterHeaders.hasUuid(line, header)
@@ -240,107 +234,27 @@ final class CsvRows implements RowSource {
             hasToldOfColumns = true;
             header.unread().stream().map(header::nameOf).forEach(listener::ignored);
         }
-        String problem = problem(line);
-        int width = line.values().size();
-        if (problem != null) {
-            listener.badRow(line.number(), problem);
-        } else if (width < header.namedWidth()) {
-            String flaw = "it has " + width + " values, and the header " + header.namedWidth()
-                    + " columns; it may have been cut short";
-            listener.row(line.number(), cells(line), flaw);
-        } else {
-            String remark =
-                    hasRemarkedOnDialect || options.namesADialect() ? null : Dialect.remark(line, header, separator);
-            if (remark != null) {
-                hasRemarkedOnDialect = true;
-                listener.note(line.number(), remark);
-            }
-            if (!line.hasLineEnd() && header.columns().containsValue(width - 1)) {
-                listener.note(
-                        line.number(),
-                        "this last line has no line end, and is taken to be whole; check its "
-                                + header.nameOf(width - 1) + ", "
-                                + Values.quote(line.values().getLast()) + ", if the file may have been cut");
-            }
-            listener.row(line.number(), cells(line), null);
+        boolean mayHaveEscapes =
+                !hasRemarkedOnDialect && !options.namesADialect() && line.text().indexOf('\\') >= 0;
+        if ((mayHaveEscapes || !line.hasLineEnd()) && values.isWhole(line)) {
+            remarkOn(line, mayHaveEscapes, listener);
         }
+        CsvValues ofItsHeader = values;
+        listener.apart(line.text().length(), rows -> ofItsHeader.hand(line, rows));
     }
 
-    private @Nullable String problem(Line line) {
-        if (line.problem() != null) {
-            return line.problem();
+    private void remarkOn(Line line, boolean mayHaveEscapes, Listener listener) {
+        String remark = mayHaveEscapes ? Dialect.remark(line, header, separator) : null;
+        if (remark != null) {
+            hasRemarkedOnDialect = true;
+            listener.note(line.number(), remark);
         }
-        if (joinsRows(line)) {
-            return "a quote (\") opens a value here that runs over what look like more rows, and none of them was"
-                    + " read; double the quotes within a value, or name the file's --dialect, or if the value does"
-                    + " have several lines, begin it with an apostrophe (')";
+        int last = line.values().size() - 1;
+        if (!line.hasLineEnd() && header.columns().containsValue(last)) {
+            listener.note(
+                    line.number(),
+                    "this last line has no line end, and is taken to be whole; check its " + header.nameOf(last) + ", "
+                            + Values.quote(line.values().getLast()) + ", if the file may have been cut");
         }
-        String doubt = options.namesADialect() ? null : Dialect.doubt(line, header, separator);
-        if (doubt != null) {
-            return doubt;
-        }
-        if (line.filledWidth() > header.namedWidth()) {
-            return "it has more values than the header has columns; name each column, and quote any value with a "
-                    + separator;
-        }
-        String shift = options.padded || !header.fits(line) ? null : shifts.doubt(line.values());
-        return shift == null ? null : "it " + shift;
-    }
-
-    /** Two stray quotes make one value of all between them. Its lines then have the separators of several rows. */
-    private boolean joinsRows(Line line) {
-        boolean trustsGuards = options.namesADialect() || !Dialect.quotesMayBeText(header, separator);
-        if (!CsvGuard.hasLineBreak(line.text())
-                || line.quoted().stream()
-                        .mapToObj(line.values()::get)
-                        .noneMatch(value ->
-                                CsvGuard.hasLineBreak(value) && !(trustsGuards && CsvGuard.isGuarded(false, value)))) {
-            return false;
-        }
-        int rows = 0;
-        long separators = 0;
-        for (String text : line.text().lines().toList()) {
-            separators += text.chars().filter(c -> c == separator).count();
-            if (separators >= header.namedWidth() - 1) {
-                rows++;
-                separators = 0;
-            }
-        }
-        return rows > 1;
-    }
-
-    private Map<String, Cell> cells(Line line) {
-        Map<String, Cell> cells = new LinkedHashMap<>();
-        header.columns().forEach((field, column) -> {
-            Cell cell =
-                    column < line.values().size() ? cell(field, line.values().get(column)) : null;
-            if (cell != null) {
-                cells.put(field, cell);
-            }
-        });
-        for (int column : header.strays()) {
-            String name = header.nameOf(column);
-            Cell cell = column < line.values().size() ? cell(name, line.values().get(column)) : null;
-            // A spreadsheet's empty column has no name either, and says nothing.
-            if (cell != null || header.hasName(column)) {
-                cells.merge(name, new Cell(cell == null ? "" : cell.text(), Cell.Form.STRAY), Cell::and);
-            }
-        }
-        return cells;
-    }
-
-    private @Nullable Cell cell(String field, String written) {
-        boolean isId = field.equals(fields.id.field());
-        if (CsvGuard.isGuarded(isId, written)) {
-            return new Cell(written.substring(1), Cell.Form.EXACT);
-        }
-        String value = written.startsWith("=") ? TEXT_FORMULA.matcher(written).replaceFirst("$1") : written;
-        String text = CsvGuard.withoutOuterSpace(value);
-        // Plain space that the splitter left was within quotes, and may be part of an id.
-        if (isId && !text.equals(value) && value.chars().allMatch(c -> c >= ' ' && c <= '~')) {
-            text = value;
-        }
-        boolean absent = text.isEmpty() || (Artifacts.isNull(text) && !fields.required.contains(field));
-        return absent && !WantedFields.MAY_BE_EMPTY.contains(field) ? null : new Cell(text, Cell.Form.PLAIN);
     }
 }

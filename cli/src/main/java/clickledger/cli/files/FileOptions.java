@@ -24,8 +24,8 @@ import picocli.CommandLine.Option;
 /** How to read a file of clicks, verdicts or credits, where the file itself can't say. */
 public final class FileOptions {
     /** What is said of any bytes that can't be decoded, whatever they are. */
-    static final String NOT_TEXT = "is not text in UTF-8, or in the encoding given. Save a workbook as CSV, convert"
-            + " Parquet to CSV, and give gzip a name that ends in .gz. For another encoding, name the file's with"
+    static final String NOT_TEXT = "is not text in UTF-8, or in the encoding given. Save a workbook as CSV, and give"
+            + " Parquet a name that ends in .parquet, and gzip one that ends in .gz. For another encoding, name the file's with"
             + " --encoding";
 
     /** Half of a surrogate pair, which no text has by itself. The usual replacement character may be a real one. */
@@ -92,12 +92,9 @@ public final class FileOptions {
     }
 
     /** Bytes that are not text in the encoding become {@link #UNDECODED}, which makes their row a bad one. */
-    BufferedReader open(Path file) throws IOException {
-        if (Files.isDirectory(file)) {
-            throw new IOException("it is a folder");
-        }
+    BufferedReader open(Path file, InputStream stored) throws IOException {
         BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(file.toString().equals("-") ? System.in : unpacked(file))
+                .setInputStream(unpacked(file, stored))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         CharsetDecoder decoder = (bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding)
@@ -163,22 +160,22 @@ public final class FileOptions {
     }
 
     /** Damage within gzip shows only in the checksum after it, so a file is checked whole before any row is read. */
-    private static InputStream unpacked(Path file) throws IOException {
+    private static InputStream unpacked(Path file, InputStream stored) throws IOException {
         if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
-            return Files.newInputStream(file);
+            return stored;
         }
         if (Files.isRegularFile(file)) {
             if (Files.size(file) == 0) {
                 throw new IOException("it is empty");
             }
-            try (InputStream stored = Files.newInputStream(file)) {
-                try (InputStream check = Gzip.unpacking(stored)) {
+            try (InputStream again = Files.newInputStream(file)) {
+                try (InputStream check = Gzip.unpacking(again)) {
                     IOUtils.consume(check);
                 } catch (IOException e) {
                     throw new IOException("it is not valid gzip: " + Gzip.describe(e) + "; none of it was sent", e);
                 }
             }
         }
-        return Gzip.unpacking(Files.newInputStream(file));
+        return Gzip.unpacking(stored);
     }
 }

@@ -21,7 +21,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code clickledger import}. */
-@Command(name = "import", description = "Send the clicks of CSV or JSON files. Sending a file twice counts it once.")
+@Command(
+        name = "import",
+        description = "Send the clicks of CSV, JSON or Parquet files. Sending a file twice counts it once.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
     @Parameters(
@@ -101,6 +103,11 @@ public final class ImportCommand implements Callable<Integer> {
                     row.wholeNumber("cost_micros"),
                     row.optionalText("source"),
                     currencyOf(row));
+        }
+
+        @Override
+        public boolean makesItemsApart() {
+            return true;
         }
 
         private @Nullable String currencyOf(InputRow row) {

@@ -141,7 +141,8 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
     }
 
     Instant time(String field) {
-        return times.parse(field, text(field));
+        Cell cell = cell(field);
+        return cell.isTimestamp() ? times.ofTimestamp(field, cell) : times.parse(field, cell.text());
     }
 
     @Nullable
@@ -151,7 +152,8 @@ record InputRow(Map<String, Cell> cells, Times times, boolean commaGroupsDigits)
 
     @Nullable
     LocalDate optionalDay(String field) {
-        return cells.containsKey(field) ? times.parseDay(field, text(field)) : null;
+        Cell cell = cells.containsKey(field) ? cell(field) : null;
+        return cell == null ? null : cell.isTimestamp() ? Times.dayOf(field, cell) : times.parseDay(field, cell.text());
     }
 
     private Cell cell(String field) {

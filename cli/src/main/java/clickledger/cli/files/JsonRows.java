@@ -54,14 +54,19 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
     private void readLines(Listener listener) throws IOException {
         long line = 1;
         for (String json = text.readLine(); json != null; json = text.readLine(), line++) {
-            // Files that were joined each bring their byte order mark.
-            try (JsonParser parser =
-                    JsonMapper.shared().createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
-                long number = line;
-                readValues(parser, () -> number, listener);
-            } catch (JacksonException e) {
-                listener.badRow(line, "it is not one whole JSON object: " + describe(e));
-            }
+            long number = line;
+            String own = json;
+            listener.apart(json.length(), rows -> readLine(number, own, rows));
+        }
+    }
+
+    private void readLine(long line, String json, Listener listener) {
+        // Files that were joined each bring their byte order mark.
+        try (JsonParser parser =
+                JsonMapper.shared().createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
+            readValues(parser, () -> line, listener);
+        } catch (JacksonException e) {
+            listener.badRow(line, "it is not one whole JSON object: " + describe(e));
         }
     }
 
@@ -90,10 +95,17 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 token = parser.nextToken();
                 hand(line, row, listener);
             } else {
-                hand(line, row, listener);
+                listener.apart(row == null ? 0 : charsOf(row), rows -> hand(line, row, rows));
                 token = parser.nextToken();
             }
         }
+    }
+
+    private static int charsOf(List<Property> row) {
+        return row.stream()
+                .mapToInt(each -> each.name.length()
+                        + (each.value == null ? 0 : each.value.text().length()))
+                .sum();
     }
 
     /** Reads to the end of the value at which the parser stands. Null if that is no object. */
@@ -145,13 +157,12 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 return;
             }
             Cell cell = property.value;
-            if (WantedFields.MAY_BE_EMPTY.contains(field)) {
-                cells.put(field, cell == null ? new Cell("", Cell.Form.STRING) : cell);
-            } else if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
-                // Only a source can be empty, and rules tell that from none.
-                boolean exact = listed && cell.form() == Cell.Form.STRING;
-                cells.put(field, exact ? new Cell(cell.text(), Cell.Form.EXACT) : cell);
-            }
+            WantedFields.putTyped(
+                    cells,
+                    field,
+                    listed && cell != null && cell.form() == Cell.Form.STRING
+                            ? new Cell(cell.text(), Cell.Form.EXACT)
+                            : cell);
         }
         listener.row(line, cells, null);
     }

@@ -2,6 +2,7 @@ package clickledger.cli.files;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file's rows as text. */
@@ -14,6 +15,14 @@ interface RowSource {
          * @param flaw what is wrong with the row even if each of its values is good
          */
         void row(long line, Map<String, Cell> cells, @Nullable String flaw);
+
+        /** Takes the reading of a row, which depends on nothing that later rows change. It may run later, and on another thread. */
+        default void apart(int chars, Consumer<Listener> reading) {
+            reading.accept(this);
+        }
+
+        /** Hears that the next row may be long in coming. */
+        default void mayWait() {}
 
         void badRow(long line, String problem);
 

@@ -1,6 +1,5 @@
 package clickledger.cli.files;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +24,8 @@ final class Survey {
                 && !file.toString().equals("-")
                 && !file.startsWith("/dev/stdin")
                 && !file.startsWith("/dev/fd")) {
-            try (BufferedReader text = options.open(file)) {
-                options.rows(file, text, fields).read(new RowSource.Listener() {
+            try (InputFile input = new InputFile(file, fields, options)) {
+                input.read(new RowSource.Listener() {
                     @Override
                     public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
                         survey.hasActions |= cells.containsKey(WantedFields.ACTION);

@@ -16,7 +16,6 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -38,9 +37,8 @@ final class Times {
                     "[uuuu-M-d][uuuu/M/d][['T'][ ]0[0]:00[:00[.000]]['Z']]", Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
-    /** What programs write of {@link #YEAR_FIRST}, whose formatter takes longer than all the rest of a row. */
-    private static final Pattern USUAL = Pattern.compile(
-            "(\\d{4})-(\\d\\d)-(\\d\\d)[T ](\\d\\d):(\\d\\d):(\\d\\d)(?:\\.(\\d+))?(Z|[+-]\\d\\d(?::\\d\\d)?)?");
+    /** How programs begin what they write of {@link #YEAR_FIRST}, whose formatter takes longer than all the rest of a row. */
+    private static final String USUAL = "0000-00-00T00:00:00";
 
     private static final Pattern EPOCH = Pattern.compile("(\\d+)([.,]\\d+)?");
     private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d+)?[eE]\\+?\\d+");
@@ -63,9 +61,12 @@ final class Times {
 
     Instant parse(String field, String text) {
         try {
-            Matcher usual = USUAL.matcher(text);
-            if (format == YEAR_FIRST && usual.matches()) {
-                return usualInstant(field, text, usual);
+            Instant usual = format == YEAR_FIRST ? usualInstant(field, text) : null;
+            if (usual != null) {
+                return usual;
+            }
+            if (format == YEAR_FIRST && Values.digits(text.toCharArray(), 0, text.length()) >= 0) {
+                return Instant.ofEpochMilli(Values.timeMs(field, text));
             }
             Matcher epoch = EPOCH.matcher(text);
             if (format == YEAR_FIRST && epoch.matches()) {
@@ -101,15 +102,85 @@ final class Times {
         }
     }
 
-    private Instant usualInstant(String field, String text, Matcher usual) {
-        int[] parts = new int[6];
-        Arrays.setAll(parts, i -> Integer.parseInt(text, usual.start(i + 1), usual.end(i + 1), 10));
-        String fraction = usual.group(7);
-        int millis = fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10);
-        LocalDateTime local =
-                LocalDateTime.of(parts[0], parts[1], parts[2], parts[3], parts[4], parts[5], millis * 1_000_000);
-        String offset = usual.group(8);
-        return offset == null ? inZone(field, text, local, zone) : local.toInstant(ZoneOffset.of(offset));
+    Instant ofTimestamp(String field, Cell cell) {
+        Instant time = asUtc(field, cell);
+        if (cell.form() == Cell.Form.INSTANT) {
+            return time;
+        }
+        LocalDateTime local = LocalDateTime.ofInstant(time, ZoneOffset.UTC);
+        return zone != null && zone.getRules().isFixedOffset()
+                ? local.atZone(zone).toInstant()
+                : inZone(field, local.toString(), local, zone);
+    }
+
+    /** Data frames hold a date as a timestamp, which must then be midnight. */
+    static LocalDate dayOf(String field, Cell cell) {
+        Instant time = asUtc(field, cell);
+        if (!time.equals(time.truncatedTo(ChronoUnit.DAYS))) {
+            throw new BadRow(field + " " + time + " is not a date");
+        }
+        return LocalDate.ofInstant(time, ZoneOffset.UTC);
+    }
+
+    private static Instant asUtc(String field, Cell timestamp) {
+        try {
+            return Instant.ofEpochMilli(Long.parseLong(timestamp.text()));
+        } catch (NumberFormatException _) {
+            throw new BadRow(field + " " + Values.quote(timestamp.text()) + " is no time");
+        }
+    }
+
+    /** Null unless it is {@link #USUAL}, perhaps with a fraction, and with Z, an offset like +01 or +01:00, or neither. */
+    private @Nullable Instant usualInstant(String field, String text) {
+        if (!hasShape(text, 0, USUAL)) {
+            return null;
+        }
+        int end = USUAL.length();
+        int nanos = 0;
+        if (hasShape(text, end, ".0")) {
+            for (int unit = 100; hasShape(text, ++end, "0"); unit /= 10) {
+                nanos += 1_000_000 * unit * (text.charAt(end) - '0');
+            }
+        }
+        int rest = text.length() - end;
+        boolean isUtc = rest == 1 && text.charAt(end) == 'Z';
+        if (rest > 0
+                && !isUtc
+                && !(rest == 3 ? hasShape(text, end, "+00") : rest == 6 && hasShape(text, end, "+00:00"))) {
+            return null;
+        }
+        LocalDateTime local = LocalDateTime.of(
+                100 * twoDigits(text, 0) + twoDigits(text, 2),
+                twoDigits(text, 5),
+                twoDigits(text, 8),
+                twoDigits(text, 11),
+                twoDigits(text, 14),
+                twoDigits(text, 17),
+                nanos);
+        return rest == 0
+                ? inZone(field, text, local, zone)
+                : local.toInstant(isUtc ? ZoneOffset.UTC : ZoneOffset.of(text.substring(end)));
+    }
+
+    /** In a shape, 0 is any digit, T may be a space, and + a minus. */
+    private static boolean hasShape(String text, int from, String shape) {
+        if (from + shape.length() > text.length()) {
+            return false;
+        }
+        for (int i = 0; i < shape.length(); i++) {
+            char next = text.charAt(from + i);
+            char wanted = shape.charAt(i);
+            if (wanted == '0'
+                    ? next < '0' || next > '9'
+                    : next != wanted && !(wanted == 'T' && next == ' ') && !(wanted == '+' && next == '-')) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static int twoDigits(String text, int at) {
+        return 10 * (text.charAt(at) - '0') + text.charAt(at + 1) - '0';
     }
 
     private Instant instant(String field, String text, TemporalAccessor parsed) {

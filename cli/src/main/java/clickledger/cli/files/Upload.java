@@ -2,10 +2,10 @@ package clickledger.cli.files;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
+import clickledger.cli.api.Progress;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.core.replica.Refusal;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the rows of files, shows progress, and reports each bad row by file and line, in the order of the lines, unless it waits for rows far below. */
@@ -42,6 +44,11 @@ final class Upload<T> {
         }
 
         T item(InputRow row, Path file);
+
+        /** Whether any threads may make the items, ahead of the rows above. Only if it has no {@link #unknownColumns}. */
+        default boolean makesItemsApart() {
+            return false;
+        }
 
         /** The column that the row's currency is taken from, if that has another name. */
         default @Nullable String currencyColumn(InputRow row) {
@@ -124,7 +131,7 @@ final class Upload<T> {
 
     private static final int MAX_UNSETTLED = 50_000;
     private static final int MAX_REFUSED_NAMES = 1000;
-    private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final int ROWS_A_PROGRESS = 100;
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final CompletableFuture<Outcome> UNSENT =
             CompletableFuture.completedFuture(new Outcome(Outcome.Status.ACCEPTED, null, null));
@@ -144,7 +151,9 @@ final class Upload<T> {
 
     private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
     private long rows;
-    private long progressAtNs = System.nanoTime();
+    private long reported;
+    private final Progress progress;
+    private Supplier<String> position = () -> "";
 
     Upload(Kind<T> kind, FileOptions options, Output output) {
         this.kind = kind;
@@ -152,6 +161,7 @@ final class Upload<T> {
         this.unknown = kind.unknownColumns();
         this.times = new Times(options.timeFormat, options.zone);
         this.output = output;
+        progress = output.progressOf("rows");
     }
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
@@ -222,9 +232,16 @@ final class Upload<T> {
 
     private void send(Path file, @Nullable Survey survey, @Nullable ClickLedgerClient client) throws IOException {
         FileWatch watch = new FileWatch(file, !options.isDryRun());
-        try (BufferedReader text = options.open(file)) {
-            RowSource source = options.rows(file, text, wantedFields());
-            source.read(new Sending(file, source, source instanceof JsonRows ? survey : null, watch, client));
+        try (InputFile input = new InputFile(file, wantedFields(), options)) {
+            position = input::position;
+            RowSource source = input.rows();
+            Survey actions = source instanceof JsonRows ? survey : null;
+            IgnoredColumns ignored = new IgnoredColumns();
+            Function<Executor, RowSource.Listener> sending =
+                    inOrder -> new Sending(file, source, actions, watch, client, ignored, inOrder);
+            try (ParallelRows parallel = kind.makesItemsApart() ? new ParallelRows(sending) : null) {
+                input.read(parallel == null ? sending.apply(Runnable::run) : parallel);
+            }
         } catch (IOException | UnknownFieldMet e) {
             settle(0);
             if (e instanceof FileSystemException named) {
@@ -238,21 +255,26 @@ final class Upload<T> {
         leftOut.clear();
     }
 
-    /** Takes the rows of one file. */
+    /** Takes rows of one file. */
     private final class Sending implements RowSource.Listener {
         private final Path file;
         private final RowSource source;
         private final @Nullable Survey actions;
         private final FileWatch watch;
         private final @Nullable ClickLedgerClient client;
-        private final IgnoredColumns ignored = new IgnoredColumns();
+        private final IgnoredColumns ignored;
+        private final Executor inOrder;
 
         Sending(
                 Path file,
                 RowSource source,
                 @Nullable Survey actions,
                 FileWatch watch,
-                @Nullable ClickLedgerClient client) {
+                @Nullable ClickLedgerClient client,
+                IgnoredColumns ignored,
+                Executor inOrder) {
+            this.ignored = ignored;
+            this.inOrder = inOrder;
             this.file = file;
             this.source = source;
             this.actions = actions;
@@ -276,35 +298,53 @@ final class Upload<T> {
             if (unknown != null) {
                 unknown.idleMarksOf(row).forEach(ignored::add);
             }
-            String remark = ignored.takeRemark();
-            if (remark != null) {
-                output.progress("%s: %s", file, remark);
-            }
             try {
                 T item = kind.item(row, file);
                 if (flaw != null) {
                     throw new BadRow(flaw);
                 }
-                add(new Sent<>(file, line, item, kind.currencyColumn(row), submit(client, line, item)));
+                String currencyColumn = kind.currencyColumn(row);
+                inOrder.execute(() -> send(line, item, currencyColumn));
             } catch (BadRow | IllegalArgumentException bad) {
+                inOrder.execute(this::tellOfIgnored);
                 badRow(line, String.valueOf(bad.getMessage()));
             }
         }
 
-        @Override
-        public void badRow(long line, String problem) {
+        private void send(long line, T item, @Nullable String currencyColumn) {
+            tellOfIgnored();
+            try {
+                add(new Sent<>(file, line, item, currencyColumn, submit(client, line, item)));
+            } catch (BadRow | IllegalArgumentException bad) {
+                reject(line, String.valueOf(bad.getMessage()));
+            }
+        }
+
+        private void tellOfIgnored() {
+            String remark = ignored.takeRemark();
+            if (remark != null) {
+                output.progress("%s: %s", file, remark);
+            }
+        }
+
+        private void reject(long line, String problem) {
             Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
             add(new Sent<>(file, line, null, null, CompletableFuture.completedFuture(rejected)));
         }
 
         @Override
+        public void badRow(long line, String problem) {
+            inOrder.execute(() -> reject(line, problem));
+        }
+
+        @Override
         public void note(long line, String remark) {
-            tell(file, line, remark);
+            inOrder.execute(() -> tell(file, line, remark));
         }
 
         @Override
         public void ignored(String column) {
-            ignored.add(column);
+            inOrder.execute(() -> ignored.add(column));
         }
 
         @Override
@@ -363,9 +403,8 @@ final class Upload<T> {
             String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
             tell(sent.file(), sent.line(), sent.inItsOwnTerms(problem));
         }
-        if (System.nanoTime() - progressAtNs > PROGRESS_INTERVAL_NS) {
-            progressAtNs = System.nanoTime();
-            output.progress("%s: at line %,d; %,d rows bad", sent.file(), sent.line(), count(Outcome.Status.REJECTED));
+        if (++reported % ROWS_A_PROGRESS == 0) {
+            progress.add(ROWS_A_PROGRESS, position.get() + ", " + count(Outcome.Status.REJECTED) + " bad");
         }
     }
 

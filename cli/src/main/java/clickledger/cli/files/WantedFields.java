@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class WantedFields {
     private final Map<String, String> byKey = new HashMap<>();
 
     /** Every row of JSON has its names again. */
-    private final Map<String, String> keysByName = new HashMap<>();
+    private final Map<String, String> keysByName = new ConcurrentHashMap<>();
 
     private boolean keepsStrays;
 
@@ -42,15 +43,25 @@ final class WantedFields {
         return this;
     }
 
+    /** Adds a field's value from a format that can tell an empty text from none. */
+    static void putTyped(Map<String, Cell> cells, String field, @Nullable Cell cell) {
+        if (MAY_BE_EMPTY.contains(field)) {
+            cells.put(field, cell == null ? new Cell("", Cell.Form.STRING) : cell);
+        } else if (cell != null && (!cell.text().isEmpty() || field.equals("source"))) {
+            // Only a source can be empty, and rules tell that from none.
+            cells.put(field, cell);
+        }
+    }
+
     /** Asked of a column or property that is not read. */
     boolean isStray(String name) {
         return keepsStrays || CostCurrency.mayBeIn(name);
     }
 
-    /** The field that a column or property of this name holds. */
+    /** The field that a column or property of this name holds. For any thread. */
     @Nullable
     String named(String name) {
-        if (keysByName.size() == MAX_REMEMBERED_NAMES) {
+        if (keysByName.size() >= MAX_REMEMBERED_NAMES) {
             keysByName.clear();
         }
         return byKey.get(keysByName.computeIfAbsent(name, ColumnNames::key));
