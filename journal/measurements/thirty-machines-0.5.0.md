@@ -7,3 +7,59 @@ One machine can't answer these, since its network is free and its nodes are equa
 1. Where does a full day's time go now, and what is its limit? How long after the cut is it sealed, also with a machine dead?
 2. What is the p99 at 4, 8 and 12.5 million attempts a second, and for 3,000 small senders?
 3. Is a destroyed machine made good with no operator, and do clicks feel that?
+
+Thirty 4-core machines with three replicas, twelve ledger shards, TLS and primed nodes, by [the rig](../experiments/machines). Eight 6-core generators sent the default traffic as the Java client does.
+**Each figure is of one run, on shared hosts,** which took 8 to 11% of the servers' cores and up to half of one machine's. The totals were exact in 500 advertisers, and no seal needed an adjustment.
+
+## Where the time goes
+
+At 12d88317. A day of 2.16 billion attempts came at 8 million a second, and the cut 9 s after the last, with no grace. It was the cluster's first day: cuts are 24 h apart, and these disks hold about two days.
+The shares are of all servers' cores, from the phase's start to its 90%. [0.4.1's table](where-the-time-goes.md) says what each holds.
+
+| phase | limit | half | 90% | last | computing | sending | disk | host | idle, and waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Confirm, 30 shards | 71 s | 271 s | 271 s | 272 s | 32%, of which the recount 8 | 24% | 5% | 11% | 27%: the senders' pace | No tail |
+| Publish, from the load's end | 0.01 s | 6 s | 10 s | 10 s | 27% | 12% | 9% | 11% | 42%: the ledger's next round | Waiting for that round |
+| Archive the last segments, from the cut | under 0.5 s | 4.2 s | 6.3 s | 6.3 s | 21% | 10% | 4% | 9% | 56%: each shard's roll | Not traced; their nodes were 43 to 77% idle |
+| Recount, from the cut | 0.1 s | 5.2 s | 7.3 s | **8.3 s** (0.4.1: 140) | 21% | 10% | 4% | 9% | 57%: the last segments | They follow the archive by a second or two |
+| Close and seal | 0.1 s | | | 4.5 s | | | | | Not measured | |
+| **The day** | **72 s** | | | **292 s** (423) | | | | | | **4.1 times the limit, at the senders' pace** |
+| One request | 6 ms | 42 ms | | 3.3 s for the slowest 1% | | | | | | [A second lead](#the-tail-is-a-second-lead) |
+
+The limit is still the network's. A server receives 192 bytes an attempt (0.4.1: 329), which is 13.8 GB, at the 194 MB/s that bare TCP had on such machines before. It writes 270 bytes (261), since both followers now keep notes.
+The limit of the recount is now that of its last slice. Both followers together took 1.2 µs an attempt during the load.
+
+A second day came at 11 million a second, and one machine was killed after 35 s. The cluster took 10.7 million a second, so its recounts fell behind:
+
+| | half | 90% | last | sealed | from the first click |
+|---|---|---|---|---|---|
+| Recount of 2.04 billion, from the cut | 9.6 s | 17.9 s | 33.5 s | **37.5 s** | 242 s, 3.6 times its limit |
+
+| target | result |
+|---|---|
+| From the cut to the seal in 30 s; the last recount within twice the median | Met: 12.8 s; 1.6 times |
+| With one machine dead, 40 s | Met, narrowly: 37.5 s, on a day that was 5% smaller |
+
+## The tail is a second lead
+
+At 11 million a second the median server was 22% idle, and yet the median sender's p99 was 8 s. Four nodes gave 90% of the gateways' refusals. They led 1.1 to 1.9 shards on average, and had 3.0 to 3.3 of their four cores busy.
+A node that is dead, or [avoided](../decisions/slow-nodes.md) because its host takes its cores, gives its whole shard to one other. In the first day that happened 31 times. That shard's backlog then fills every sender's buffer.
+
+Two shards a node should halve that step, and showed no gain. But these runs were too short: the generators took 10 to 30 s to reach their rate, and lost up to 3.8 of their six cores.
+
+| offered, million/s | shards | p50 | p99 of the median sender | refused |
+|---|---|---|---|---|
+| 4 | 30 | 30 ms | 86 ms | 0 |
+| 8 | 30 | 49 | 191 | 0 |
+| 8 | 60 | 58 | 2,683 | 0.6% |
+| 12.5 | 30 | 90 | 3,685 | 1.3% |
+| 12.5 | 60 | 96 | 4,567 | 1.8% |
+
+## Small senders
+
+| senders | p50 | p99 | a server's cores; packets sent a second |
+|---|---|---|---|
+| 1,500 of 80 clicks/s, by the Java client's batching | 32 ms | 117 ms | 0.9; 7,400 |
+| 240,000/s as plain HTTP, in requests of 100 | 55 | 146 | 0.7; 5,300 |
+
+A bare round trip's p99 was 25 ms. A first try at 240,000 single clicks a second saturated the eight generators, whose backlog spoiled the two runs after it. Those are left out.
