@@ -102,6 +102,21 @@ groups:
           summary: "{{ $labels.instance }} is down."
           runbook: docs/runbooks.md#nodedown
 
+      - alert: NodeLost
+        expr: max by (job) (max_over_time(clickledger_healing_lost_nodes[2m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes stayed down, so their replicas were given to others."
+          runbook: docs/runbooks.md#nodelost
+
+      - alert: HealingBlocked
+        expr: max by (job) (max_over_time(clickledger_healing_blocked_nodes[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes stay down, and their replicas can't move to others."
+          runbook: docs/runbooks.md#healingblocked
+
       # A scrape that adds a label named node, as is usual on Kubernetes, renames the metric's own.
       - alert: NodeSlow
         expr: max by (job, node) (label_replace(avg_over_time(clickledger_node_avoided{kind="slow"}[10m]), "node", "$1", "exported_node", "(.+)")) > 0.5

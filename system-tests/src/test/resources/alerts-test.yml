@@ -95,6 +95,8 @@ tests:
       - {series: 'clickledger_offload_failing', values: 1x30}
       - {series: 'clickledger_offload_copies_missing', values: 1x30}
       - {series: 'clickledger_clock_agrees', values: 0x30}
+      - {series: 'clickledger_healing_lost_nodes', values: 1x30}
+      - {series: 'clickledger_healing_blocked_nodes', values: 1x30}
       - {series: 'clickledger_node_avoided{node="3",kind="slow"}', values: 1x30}
       - {series: 'clickledger_link_detoured{instance="a",to="2",link="east and west"}', values: 1x30}
       - {series: 'clickledger_link_detoured{instance="b",to="1",link="east and west"}', values: 1x30}
@@ -110,6 +112,8 @@ tests:
           - {labels: '{alertname="ConfirmationsSlow"}', value: 1}
           - {labels: '{alertname="ClicksRejected"}', value: 1}
           - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="NodeLost"}', value: 1}
+          - {labels: '{alertname="HealingBlocked"}', value: 1}
           - {labels: '{alertname="OffloadFailing"}', value: 1}
           - {labels: '{alertname="OffloadCopiesMissing"}', value: 1}
           - {labels: '{alertname="NodeSlow"}', value: 1}

@@ -27,6 +27,7 @@ class SampleTest {
                 sample("consensus", seed -> new ConsensusSchedule(seed).run()),
                 sample("identity", seed -> new IdentitySchedule(seed).run()),
                 sample("membership", seed -> new MembershipSchedule(seed).run()),
+                sample("healing", seed -> new HealingSchedule(seed, 3 * (int) seed).run()),
                 sample("lost disks", seed -> new LostDisksSchedule(seed, changes[(int) seed % changes.length]).run()),
                 sample("forks", seed -> new ForkSchedule(seed).putBackMachine()),
                 sample("put-backs", seed -> new PutBackSchedule(seed, 3).awaitTheWitnesses()),

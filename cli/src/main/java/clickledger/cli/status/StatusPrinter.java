@@ -52,6 +52,7 @@ record StatusPrinter(
                 output.line("%-11s %s", line, health.get(line).stringValue());
             }
         }
+        health.path("healing").forEach(note -> output.line("%-11s %s", "healing", note.stringValue()));
         JsonNode backup = health.path("backup");
         if (backup.isObject()) {
             JsonNode age = backup.get("age_ms");

@@ -58,6 +58,13 @@ public record Setting<T>(String name, String fallback, String expected, Function
     public static final Setting<Long> COPY_RATE = bytes("copy.rate", "2g", "1k");
     public static final Setting<Long> SCRUB_RATE = bytes("scrub.rate", "16m", "1k");
     public static final Setting<Integer> SLOW_MS = number("slow.ms", "15", 1, 60_000);
+    public static final Setting<Duration> HEAL_AFTER = new Setting<>(
+            "heal.after",
+            "30m",
+            "a duration such as 30m, from 10s to 30d, or never",
+            text -> text.equals("never")
+                    ? Duration.ofMillis(Long.MAX_VALUE)
+                    : SettingText.within(SettingText.duration(text), Duration.ofSeconds(10), Duration.ofDays(30)));
     public static final Setting<Integer> RECOUNT_THREADS = number("recount.threads", "", 1, 256);
     public static final Setting<Long> RECOUNT_MEMORY = bytes("recount.memory", "1g");
     public static final Setting<Long> RECOUNT_SPILL = bytes("recount.spill", "32g");
@@ -112,6 +119,7 @@ public record Setting<T>(String name, String fallback, String expected, Function
             COPY_RATE,
             SCRUB_RATE,
             SLOW_MS,
+            HEAL_AFTER,
             OFFLOAD_URL,
             OFFLOAD_MIRROR,
             OFFLOAD_CACHE,

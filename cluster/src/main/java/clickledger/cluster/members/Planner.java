@@ -1,7 +1,9 @@
 package clickledger.cluster.members;
 
+import clickledger.cluster.config.Member;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ShardMap;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -33,6 +35,16 @@ public record Planner(ClusterSpec spec, Function<ShardId, List<Integer>> votersB
         Rebalancing rebalancing =
                 new Rebalancing(Holders.after(before, next.seats(), next.replicas()), resumed, room, forecast);
         return next.placed(rebalancing.plan(targetsOf(from), next.replicas()));
+    }
+
+    /**
+     * Gives the node's replicas to those that have told their room, and moves no other. Throws a {@link Refusal} unless all find a place.
+     */
+    Roster lose(Member node, Roster before, Room room) {
+        Roster next = new RosterChange.Assign(node.id(), Roster.Duty.LOST).applyTo(before);
+        List<Growth.Plan> forecast = next.growthOrNone().forecast(next.shardMap(spec));
+        return next.placed(new Rebalancing(Roster.active(next.seats()), Set.of(), room.withSlack(), forecast)
+                .replace(node, next.targets(), votersByLeader));
     }
 
     /** Shards can't be taken away, so a growth that was meant for more nodes than stay is stopped, not cut to size. */

@@ -2,6 +2,7 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster.Target;
+import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Works out new targets from the old with few moves. In order of importance: a shard's replicas lie in as many zones as possible, a
@@ -55,6 +58,17 @@ final class Rebalancing {
             int gap = leastGap;
             while (groups.stream().filter(group -> group.improve(gap)).count() > 0) {
                 // Until a whole pass finds no move.
+            }
+        }
+        return groups.stream().map(Group::target).toList();
+    }
+
+    /** See {@link Planner#lose}. */
+    List<Target> replace(Member lost, List<Target> old, Function<ShardId, List<Integer>> votersByLeader) {
+        List<Group> groups = old.stream().map(this::keep).toList();
+        for (int i = 0; i < old.size(); i++) {
+            if (old.get(i).nodes().contains(lost.id())) {
+                groups.get(i).replace(lost, votersByLeader.apply(old.get(i).shard()));
             }
         }
         return groups.stream().map(Group::target).toList();
@@ -123,6 +137,25 @@ final class Rebalancing {
             return false;
         }
 
+        /** A voter that was about to leave comes first, since it needs no copy. */
+        void replace(Member lost, List<Integer> voters) {
+            long besideLost = held.stream()
+                    .filter(load -> load.member.zone().equals(lost.zone()))
+                    .count();
+            List<Load> apart = others().filter(load -> room.byNode().containsKey(load.member.id()))
+                    .filter(load -> othersInZone(load) <= besideLost)
+                    .toList();
+            add(apart.stream()
+                    .filter(load -> !lacksRoom(load))
+                    .min(Comparator.comparing((Load load) -> !voters.contains(load.member.id()))
+                            .thenComparing(byPreference()))
+                    .orElseThrow(() -> new Refusal(
+                            Refusal.Code.CONFLICT,
+                            apart.isEmpty()
+                                    ? "no node that is up can take " + shard + " and keep its spread over the zones"
+                                    : "no node that could take " + shard + " has room for it")));
+        }
+
         void add(Load load) {
             held.add(load);
             load.freeBytes -= hasKin(load) ? 0 : bytes;
@@ -145,15 +178,20 @@ final class Rebalancing {
         }
 
         private Load leastStrained() {
-            return loads.values().stream()
-                    .filter(load -> !held.contains(load))
-                    .min(Comparator.comparingLong(this::othersInZone)
-                            .thenComparing(this::lacksRoom)
-                            .thenComparingInt(this::ofKind)
-                            .thenComparing(load -> !hasKin(load))
-                            .thenComparing(load -> !isResumed(load))
-                            .thenComparing(byStrain))
-                    .orElseThrow();
+            return others().min(byPreference()).orElseThrow();
+        }
+
+        private Stream<Load> others() {
+            return loads.values().stream().filter(load -> !held.contains(load));
+        }
+
+        private Comparator<Load> byPreference() {
+            return Comparator.comparingLong(this::othersInZone)
+                    .thenComparing(this::lacksRoom)
+                    .thenComparingInt(this::ofKind)
+                    .thenComparing(load -> !hasKin(load))
+                    .thenComparing(load -> !isResumed(load))
+                    .thenComparing(byStrain);
         }
 
         private boolean hasKin(Load load) {

@@ -21,6 +21,11 @@ public record ReleaseReport(String release, int newestFormat, int clusterFormat)
     @Format("roster.read-release")
     public record Read() implements Request<ReleaseReport> {}
 
+    /** Whether the node has been upgraded, and the cluster has yet to follow. */
+    boolean isAhead() {
+        return newestFormat > clusterFormat;
+    }
+
     /** Whether the node can take what lies behind that gate, though the cluster may not write it yet. */
     public boolean speaks(FormatGate gate) {
         return gate.isOpenAt(newestFormat);

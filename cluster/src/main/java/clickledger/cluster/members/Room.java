@@ -1,13 +1,9 @@
 package clickledger.cluster.members;
 
-import clickledger.cluster.config.Member;
 import clickledger.cluster.files.DiskUse;
-import clickledger.core.replica.Done;
-import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,18 +11,16 @@ import java.util.concurrent.CompletableFuture;
 record Room(Map<Integer, DiskUse> byNode) {
     static final Room UNKNOWN = new Room(Map.of());
 
-    private static final long TIMEOUT_MS = 1000;
-
     static CompletableFuture<Room> ask(Shards shards, Roster roster) {
-        Map<Integer, DiskUse> told = new HashMap<>();
-        List<Integer> asked =
-                roster.members().stream().map(Member::id).filter(shards::isUp).toList();
-        return Futures.each(
-                        asked,
-                        node -> shards.callNode(node, new DiskUse.Read(), TIMEOUT_MS)
-                                .thenAccept(use -> told.put(node, use))
-                                .handle((_, _) -> Done.DONE))
-                .thenApply(_ -> new Room(told));
+        return NodePoll.ofThoseUp(shards, roster, new DiskUse.Read()).thenApply(Room::new);
+    }
+
+    /** With a tenth of each disk kept free, or the clicks that follow a move would soon fill it. */
+    Room withSlack() {
+        Map<Integer, DiskUse> smaller = new HashMap<>();
+        byNode.forEach((node, use) -> smaller.put(
+                node, new DiskUse(use.spareBytes() - Math.max(0, capacityBytes(node)) / 10, use.replicas())));
+        return new Room(smaller);
     }
 
     /** What the node could hold if it had no replica. */

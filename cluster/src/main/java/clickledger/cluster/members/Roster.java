@@ -62,7 +62,10 @@ public record Roster(
         ACTIVE,
         DRAINED,
         /** Drained, and dropped from the roster once it holds nothing. */
-        LEAVING
+        LEAVING,
+        /** Drained by the {@link Healer} while it was down, and resumed once it is back. */
+        @Since(5)
+        LOST
     }
 
     public record Seat(Member member, Duty duty) {}
@@ -136,7 +139,7 @@ public record Roster(
         return placed(placed);
     }
 
-    /** The nodes that are active in those seats, and drained or leaving in these. */
+    /** The nodes that are active in those seats, and not in these. */
     Set<Integer> resumedBy(List<Seat> next) {
         return seats.stream()
                 .filter(seat -> seat.duty() != Duty.ACTIVE && next.contains(new Seat(seat.member(), Duty.ACTIVE)))

@@ -122,6 +122,10 @@ public final class RosterCopy {
         return assigned;
     }
 
+    ReleaseReport release() {
+        return new ReleaseReport(ReleaseReport.THIS_RELEASE, FormatVersion.newest(), roster.formatVersion());
+    }
+
     /** The transport for all that needs the other node to write the same formats as this one. */
     public Transport fenced(Transport transport) {
         return OldFormatFence.around(transport, machine.loop(), this::current, this::assign);
@@ -129,10 +133,7 @@ public final class RosterCopy {
 
     /** Starts to trade rosters with the other nodes. */
     public void spread(Transport transport) {
-        transport.serve(
-                ReleaseReport.Read.class,
-                (_, _) -> CompletableFuture.completedFuture(
-                        new ReleaseReport(ReleaseReport.THIS_RELEASE, FormatVersion.newest(), roster.formatVersion())));
+        transport.serve(ReleaseReport.Read.class, (_, _) -> CompletableFuture.completedFuture(release()));
         transport.serve(Ask.class, (_, ask) -> {
             Roster own = roster;
             return CompletableFuture.completedFuture(new Newer(own.version() > ask.knownVersion() ? own : null));

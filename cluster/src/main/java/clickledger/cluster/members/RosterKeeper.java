@@ -8,6 +8,7 @@ import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public final class RosterKeeper implements Concern {
     private final Planner planner;
     private final boolean chosenAtCreation;
     private Roster roster;
+
+    /** Null unless it leads. */
+    private @Nullable Healer healer;
 
     /** Since this version only the version has changed. It may be too high, and differ between replicas. */
     private long lastChange;
@@ -76,6 +80,11 @@ public final class RosterKeeper implements Concern {
         if (request instanceof Growth.AskHindrance) {
             return CompletableFuture.completedFuture(grower.hindrance());
         }
+        if (request instanceof Healing.Read) {
+            return control.read(() -> Optional.ofNullable(healer)
+                    .orElseThrow(() -> new Refusal(Refusal.Code.NOT_LEADER, "this replica no longer leads"))
+                    .report());
+        }
         return request instanceof RosterChange change
                 ? control.replica()
                         .readBarrier()
@@ -89,6 +98,10 @@ public final class RosterKeeper implements Concern {
     public void leadershipChanged(boolean leading) {
         mover.lead(leading);
         grower.lead(leading);
+        if (healer != null) {
+            healer.stop();
+        }
+        healer = leading ? new Healer(control, planner, () -> roster, () -> catchUpWith(everyNode())) : null;
     }
 
     /** A change waits for every node's word, since it would replace a list that this node may not have heard of yet. */

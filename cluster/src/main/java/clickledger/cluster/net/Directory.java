@@ -81,7 +81,7 @@ public final class Directory {
         shardMap.updateAndGet(known -> known.map(map -> map.with(births)));
     }
 
-    /** Whether the roster has this node as drained or leaving. */
+    /** Whether the roster has this node as anything but active. */
     public boolean isDrained() {
         return drained;
     }

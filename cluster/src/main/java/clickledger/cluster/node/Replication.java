@@ -2,11 +2,13 @@ package clickledger.cluster.node;
 
 import clickledger.cluster.config.ClusterDefinition;
 import clickledger.cluster.config.NodeConfig;
+import clickledger.cluster.config.Setting;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.host.Holdings;
 import clickledger.cluster.host.RaftHost;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.Machine;
+import clickledger.cluster.members.Absences;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
@@ -63,6 +65,8 @@ public record Replication(Peers peers, Router router, Detours detours, RaftHost 
         Detours detours = new Detours(transport, wiring, peers, machine.loop());
         voters.set(router::votingNodes);
         roster.spread(transport);
+        new Absences(roster, peers::isUp, machine.loop())
+                .start(transport, config.settings().get(Setting.HEAL_AFTER));
         RaftHost host =
                 RaftHost.start(config, machine, transport, peers, router, offload, roster.assigned(), factories);
         router.attach(host);

@@ -25,6 +25,9 @@ public enum FormatGate {
     /** A write carries a ticket, also into the log, by which a shard knows its repeats. Until then they are duplicates. */
     TICKETS(5),
 
+    /** The replicas of a node that has long been down move to others by themselves. Until then they stay. */
+    HEALING(5),
+
     /** Traffic goes round a bad link, through a third node. Until then it waits for the link. */
     DETOURS(5),
 

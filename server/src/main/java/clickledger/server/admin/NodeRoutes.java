@@ -198,10 +198,9 @@ public final class NodeRoutes {
     private CompletableFuture<Nodes> assign(Call call) {
         DutySetting setting = call.json(DutySetting.class);
         String duty = Values.required("duty", setting.duty());
-        return audited(
-                call,
-                new RosterChange.Assign(nodeId(call), Values.choice("duty", duty, Roster.Duty.class)),
-                setting.version());
+        Roster.Duty chosen =
+                Values.choice("duty", duty, List.of(Roster.Duty.ACTIVE, Roster.Duty.DRAINED, Roster.Duty.LEAVING));
+        return audited(call, new RosterChange.Assign(nodeId(call), chosen), setting.version());
     }
 
     private CompletableFuture<Nodes> remove(Call call) {

@@ -10,6 +10,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -197,13 +198,16 @@ public final class Values {
 
     /** The constant whose name, in lower case, is the text. */
     public static <E extends Enum<E>> E choice(String field, String text, Class<E> type) {
-        for (E constant : type.getEnumConstants()) {
+        return choice(field, text, Arrays.asList(type.getEnumConstants()));
+    }
+
+    public static <E extends Enum<E>> E choice(String field, String text, List<E> allowed) {
+        for (E constant : allowed) {
             if (nameOf(constant).equals(text)) {
                 return constant;
             }
         }
-        String names =
-                Arrays.stream(type.getEnumConstants()).map(Values::nameOf).collect(Collectors.joining(", "));
+        String names = allowed.stream().map(Values::nameOf).collect(Collectors.joining(", "));
         throw Problem.invalid(field + " must be one of " + names + ", not " + quote(text));
     }
 

@@ -48,6 +48,7 @@ public final class Node {
     private final Dice diskDelays;
     private final int id;
     private String logKeep;
+    private String healAfter = Setting.HEAL_AFTER.fallback();
     private String copyRate = Setting.COPY_RATE.fallback();
     private final Promises promises = new Promises(this);
     private final DamageExcuses excuses = new DamageExcuses(this);
@@ -477,6 +478,11 @@ public final class Node {
     }
 
     /** From its next start on. */
+    public void setHealAfter(String duration) {
+        healAfter = duration;
+    }
+
+    /** From its next start on. */
     public void setLogKeep(String size) {
         logKeep = size;
     }
@@ -497,6 +503,8 @@ public final class Node {
                 scrubsSlowly ? "64k" : Setting.SCRUB_RATE.fallback(),
                 "copy.rate",
                 copyRate,
+                "heal.after",
+                healAfter,
                 "log.keep",
                 logKeep,
                 "node.generation",

@@ -114,7 +114,11 @@ final class Diagnosis {
 
     private List<String> replicated() {
         List<String> problems = new ArrayList<>();
-        progress.nodes().forEach(node -> addNodeProblems(node, problems));
+        // A lost node counts only by the replicas that have yet to be made good.
+        progress.nodes().stream()
+                .filter(node -> node.state() != Peers.State.DOWN
+                        || !details.hasLost(node.member().id()))
+                .forEach(node -> addNodeProblems(node, problems));
         // Shards that lack the same replicas are named together, or one dead node would fill a screen.
         withFenced(progress.shardMap().allShards()).stream()
                 .collect(Collectors.groupingBy(this::shortfall, TreeMap::new, Collectors.toList()))

@@ -2,10 +2,13 @@ package clickledger.server.admin.health;
 
 import clickledger.cluster.config.Tolerance;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.members.Healing;
+import clickledger.cluster.members.Roster;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
 import clickledger.core.clicks.ClickShardStatus;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.replica.ShardId;
 import clickledger.server.billing.SealCache;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param measuredAt real time, by which the differences between two answers' totals become rates
  * @param survives in words, what may be destroyed now, and once all replicas serve
  * @param growth in words, how the click shards are growing, or that they should
+ * @param healing in words, what becomes of the replicas of each node that is down or was
  */
 public record Health(
         boolean healthy,
@@ -39,6 +43,7 @@ public record Health(
         List<Diagnosis.Check> checks,
         @Nullable String survives,
         @Nullable String growth,
+        List<String> healing,
         List<NodeHealth> nodes,
         List<BadLink> badLinks,
         List<ClickShard> clickShards,
@@ -184,6 +189,7 @@ public record Health(
                 checks,
                 survives(survey.progress()),
                 GrowthAdvice.of(survey),
+                healing(survey),
                 survey.progress().nodes().stream()
                         .map(view -> NodeHealth.of(view, survey.details()))
                         .toList(),
@@ -199,6 +205,17 @@ public record Health(
                 upgrade,
                 BackupHealth.of(survey),
                 OffloadHealth.of(survey));
+    }
+
+    private static List<String> healing(Survey survey) {
+        Roster roster = survey.details().roster();
+        if (roster != null
+                && !roster.allows(FormatGate.HEALING)
+                && survey.progress().nodes().stream().anyMatch(node -> node.state() == Peers.State.DOWN)) {
+            return List.of("no replica moves by itself until the upgrade is finished");
+        }
+        Healing healing = survey.details().healing();
+        return healing == null ? List.of() : healing.notes();
     }
 
     private static @Nullable String survives(Survey.Progress progress) {

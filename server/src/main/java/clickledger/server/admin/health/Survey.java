@@ -4,6 +4,7 @@ import clickledger.cluster.aside.SetAside;
 import clickledger.cluster.backup.ContinuousBackup;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.members.Healing;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.Detours;
@@ -73,12 +74,20 @@ public record Survey(Progress progress, Details details) {
             Map<Integer, Doubts.Report> doubts,
             Map<Integer, ContinuousBackup.Report> backups,
             Map<Integer, OffloadService.Report> offloads,
-            Map<Integer, Detours.Report> detours) {
+            Map<Integer, Detours.Report> detours,
+            @Nullable Healing healing) {
 
         /** How many each shard ought to have. */
         @Nullable
         Integer replicas() {
             return roster == null ? null : roster.replicas();
+        }
+
+        boolean hasLost(int node) {
+            return roster != null
+                    && roster.find(node)
+                            .filter(seat -> seat.duty() == Roster.Duty.LOST)
+                            .isPresent();
         }
 
         List<SideDisks.Space> sideDisksOf(int node) {
@@ -130,7 +139,11 @@ public record Survey(Progress progress, Details details) {
         var backups = fromNodes(node, ids, new ContinuousBackup.Read());
         var offloads = fromNodes(node, ids, new OffloadService.Read());
         var detours = fromNodes(node, node.allows(FormatGate.DETOURS) ? ids : List.of(), new Detours.Read());
+        var healing = node.allows(FormatGate.HEALING)
+                ? ifAnswered(ask(node, ShardId.CONTROL, new Healing.Read()))
+                : CompletableFuture.completedFuture(Optional.<Healing>empty());
         return CompletableFuture.allOf(
+                        healing,
                         detours,
                         offloads,
                         backups,
@@ -154,7 +167,8 @@ public record Survey(Progress progress, Details details) {
                         doubts.join(),
                         backups.join(),
                         offloads.join(),
-                        detours.join()));
+                        detours.join(),
+                        healing.join().orElse(null)));
     }
 
     private static CompletableFuture<List<Birth>> birthsBeyond(NodeServices node, ShardMap map) {

@@ -6,6 +6,7 @@ import clickledger.cluster.config.Member;
 import clickledger.cluster.host.Doubts;
 import clickledger.cluster.host.DutyCounts;
 import clickledger.cluster.host.HostReport;
+import clickledger.cluster.members.Healing;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.cluster.net.Detours;
 import clickledger.cluster.net.Peers;
@@ -288,7 +289,7 @@ final class ClusterMetrics {
         return switch (id.kind()) {
             case CLICK -> askHere(id, new ReadClickStatus()).thenAccept(status -> clicks(shard, status));
             case LEDGER -> askHere(id, new CountReads.ReadStatus()).thenAccept(status -> ledger(shard, status));
-            case CONTROL -> CompletableFuture.allOf(control(), lastSeal(), rules());
+            case CONTROL -> CompletableFuture.allOf(control(), lastSeal(), rules(), healing());
         };
     }
 
@@ -370,6 +371,21 @@ final class ClusterMetrics {
                 "That field of the last sealed period's recount.",
                 Labels.EMPTY,
                 count.orElse(0L));
+    }
+
+    private CompletableFuture<?> healing() {
+        return askHere(ShardId.CONTROL, new Healing.Read()).thenAccept(healing -> {
+            samples.gauge(
+                    "healing_lost_nodes",
+                    "Nodes that were down for so long that their replicas were given to others.",
+                    Labels.EMPTY,
+                    healing.lost().size());
+            samples.gauge(
+                    "healing_blocked_nodes",
+                    "Nodes that have been down for heal.after, and whose replicas can't move.",
+                    Labels.EMPTY,
+                    healing.blocked().size());
+        });
     }
 
     private CompletableFuture<?> rules() {

@@ -95,7 +95,8 @@ class HealthTest {
                                 doubts,
                                 Map.of(),
                                 Map.of(),
-                                detours)),
+                                detours,
+                                null)),
                 Upgrade.of(List.of(), Map.of()),
                 1);
     }
