@@ -115,9 +115,10 @@ public final class Network implements AutoCloseable {
                 callee.getOutputStream().write(first);
                 if (ByteBuffer.wrap(first).getLong(NAME_OFFSET - Long.BYTES) == TUNNEL) {
                     // The caller goes on only once the relay passes bytes through.
-                    byte[] next = in.readNBytes(1);
+                    // If it gives up first, the relay still reads frames, and must get no mark.
+                    byte next = in.readByte();
                     callee.getOutputStream()
-                            .write(ByteBuffer.allocate(2 * Integer.BYTES + next.length)
+                            .write(ByteBuffer.allocate(2 * Integer.BYTES + 1)
                                     .putInt(RELAYED)
                                     .putInt(node)
                                     .put(next)
