@@ -295,6 +295,7 @@ public final class Peers {
     /** Has the route to the node changed. Heartbeats that die with the old route say nothing of the node, and a new one goes at once. */
     void reroute(int node, Runnable change) {
         reroutings.merge(node, 1, Integer::sum);
+        roundTrips.rerouted(node);
         change.run();
         ping(node, ownHeartbeat());
     }
@@ -338,14 +339,17 @@ public final class Peers {
         long sentMs = loop.elapsedMs();
         int route = reroutings.getOrDefault(node, 0);
         Futures.whenDone(transport.call(node, own, TIMEOUT_MS), (answer, failure) -> {
-            if (failure != null && route != reroutings.getOrDefault(node, 0)) {
+            boolean isOnRoute = route == reroutings.getOrDefault(node, 0);
+            if (failure != null && !isOnRoute) {
                 return;
             }
             if (failure == null) {
                 clock.heard(node, answer.clock(), sentMs);
                 long tookMs = loop.elapsedMs() - sentMs;
                 distance.answered(node, tookMs);
-                directory.find(node).ifPresent(member -> roundTrips.answered(member, tookMs));
+                if (isOnRoute) {
+                    directory.find(node).ifPresent(member -> roundTrips.answered(member, tookMs));
+                }
                 note(node, answer);
             } else {
                 distance.failed(node);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -32,10 +33,18 @@ public final class RoundTrips {
 
     private final int self;
     private final Map<Integer, Link> links = new ConcurrentHashMap<>();
-    private final Map<Integer, Map<Integer, Long>> told = new ConcurrentHashMap<>();
+    private final Map<Integer, Map<Integer, Trip>> told = new ConcurrentHashMap<>();
 
-    /** What a node tells of one link. */
-    public record Trip(int node, long ms) {}
+    /**
+     * What a node tells of one link.
+     *
+     * @param detourMs what a new route has added, until {@code ms} follows. It moves no lead, since the link may soon be back
+     */
+    public record Trip(int node, long ms, long detourMs) {
+        public Trip(int node, long ms) {
+            this(node, ms, 0);
+        }
+    }
 
     /** The least of the last {@code span} values, and of up to as many before them. */
     private static final class Least {
@@ -62,7 +71,9 @@ public final class RoundTrips {
         final Member to;
         final Least recent = new Least(RECENT_BEATS);
         final Least past = new Least(PAST_BEATS);
+        volatile Least onRoute = new Least(RECENT_BEATS);
         volatile long recentMs;
+        volatile long detourMs;
         volatile long pastMs;
         volatile long steadyMs;
 
@@ -71,14 +82,16 @@ public final class RoundTrips {
         }
 
         void take(long tookMs) {
-            recentMs = recent.take(tookMs);
+            long leastMs = recent.take(tookMs);
+            recentMs = Math.max(leastMs, onRoute.take(tookMs));
             // A long way may get a longer route for good. A machine next door doesn't move.
             pastMs = past.count > 0 && pastMs <= GRAIN_MS ? Math.min(pastMs, tookMs) : past.take(tookMs);
             boolean isSettling = recent.count <= RECENT_BEATS;
             if (recent.count >= BEATS_UNTIL_TOLD
-                    && (isSettling || Math.abs(recentMs - steadyMs) > steadyMs / 8 + GRAIN_MS)) {
-                steadyMs = recentMs;
+                    && (isSettling || Math.abs(leastMs - steadyMs) > steadyMs / 8 + GRAIN_MS)) {
+                steadyMs = leastMs;
             }
+            detourMs = recentMs - leastMs;
         }
     }
 
@@ -95,12 +108,20 @@ public final class RoundTrips {
         });
     }
 
+    /** The next answer comes by another route, of which the earlier ones say nothing. */
+    void rerouted(int node) {
+        Link link = links.get(node);
+        if (link != null) {
+            link.onRoute = new Least(RECENT_BEATS);
+        }
+    }
+
     /** What to tell the others. In one site that is nothing. */
     public List<Trip> own(List<Member> members) {
         links.values().removeIf(link -> !members.contains(link.to));
         return links.values().stream()
-                .map(link -> new Trip(link.to.id(), link.steadyMs))
-                .filter(trip -> trip.ms() > GRAIN_MS)
+                .map(link -> new Trip(link.to.id(), link.steadyMs, link.detourMs))
+                .filter(trip -> trip.ms() + trip.detourMs() > GRAIN_MS)
                 .sorted(Comparator.comparingInt(Trip::node))
                 .toList();
     }
@@ -110,16 +131,22 @@ public final class RoundTrips {
         if (trips.isEmpty()) {
             told.remove(node);
         } else {
-            told.put(node, trips.stream().collect(Collectors.toMap(Trip::node, Trip::ms)));
+            told.put(node, trips.stream().collect(Collectors.toMap(Trip::node, trip -> trip)));
         }
     }
 
     /** The longer of the two ends' words, since one that has just started has none. It follows a rise within about a minute. */
     public long betweenMs(int one, int other) {
-        return Math.max(toldMs(one, other), toldMs(other, one));
+        return Math.max(told(one, other).ms(), told(other, one).ms());
     }
 
-    /** This node's own measure of the last minute, or 0. */
+    /** How long a write from this node travels, by the present routes: to the leader, and from there to a majority of those that serve. */
+    long writeWayMs(int leader, List<Integer> voters, Predicate<Integer> serves) {
+        List<Integer> serving = voters.stream().filter(serves).toList();
+        return presentMs(self, leader) + reachMs(leader, serving, voters.size() / 2, this::presentMs);
+    }
+
+    /** This node's own measure of the last minute on the present route, or 0. */
     public long recentMs(int node) {
         Link link = links.get(node);
         return link == null ? 0 : link.recentMs;
@@ -161,14 +188,17 @@ public final class RoundTrips {
         return aboutAsGood(
                 voters,
                 serves.and(mayLead),
-                node -> (reachMs(node, serving, followers) + reachMs(node, voters, followers)) / 2);
+                node -> (reachMs(node, serving, followers, this::betweenMs)
+                                + reachMs(node, voters, followers, this::betweenMs))
+                        / 2);
     }
 
     /** How long so many of the others take to answer that node. */
-    private long reachMs(int node, Collection<Integer> others, int count) {
+    private static long reachMs(
+            int node, Collection<Integer> others, int count, ToLongBiFunction<Integer, Integer> ms) {
         return others.stream()
                 .filter(other -> other != node)
-                .mapToLong(other -> betweenMs(node, other))
+                .mapToLong(other -> ms.applyAsLong(node, other))
                 .sorted()
                 .limit(count)
                 .max()
@@ -186,7 +216,12 @@ public final class RoundTrips {
         return nodes.stream().filter(node -> ms.applyAsLong(node) <= limitMs).toList();
     }
 
-    private long toldMs(int by, int of) {
-        return told.getOrDefault(by, Map.of()).getOrDefault(of, 0L);
+    private long presentMs(int from, int to) {
+        Trip trip = told(from, to);
+        return trip.ms() + trip.detourMs();
+    }
+
+    private Trip told(int by, int of) {
+        return told.getOrDefault(by, Map.of()).getOrDefault(of, new Trip(of, 0));
     }
 }

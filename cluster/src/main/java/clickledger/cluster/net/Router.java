@@ -178,6 +178,12 @@ public final class Router implements Shards {
     }
 
     @Override
+    public long writeWayMs(ShardId shard) {
+        OptionalInt leader = peers.leader(shard);
+        return leader.isEmpty() ? 0 : peers.roundTrips().writeWayMs(leader.getAsInt(), votingNodes(shard), peers::isUp);
+    }
+
+    @Override
     public boolean isUp(int node) {
         return peers.isUp(node);
     }

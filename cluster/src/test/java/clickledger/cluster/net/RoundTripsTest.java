@@ -45,6 +45,27 @@ class RoundTripsTest {
     }
 
     @Test
+    void aDetourLengthensAWritesWayAtOnceAndMovesNoLead() {
+        Member leader = new Member(3, "", "", "b");
+        placeTwoTwoAndOne();
+        answer(leader, 10, 100);
+        trips.rerouted(3);
+        answer(leader, 600, 1);
+        answer(leader, 130, 1);
+        assertThat(trips.recentMs(3)).isEqualTo(130);
+
+        trips.heard(1, trips.own(List.of(leader)));
+        trips.heard(3, List.of(new Trip(1, 10, 120), new Trip(2, 10, 120), new Trip(5, 70)));
+        assertThat(trips.writeWayMs(3, ALL, _ -> true)).isEqualTo(130 + 70);
+        assertThat(trips.writeWayMs(3, ALL, node -> node != 4)).isEqualTo(130 + 130);
+        assertThat(trips.nearestToMajority(ALL, _ -> true, _ -> true)).containsExactly(1, 2, 3, 4);
+
+        trips.rerouted(3);
+        answer(leader, 10, 1);
+        assertThat(trips.own(List.of(leader))).containsExactly(new Trip(3, 10));
+    }
+
+    @Test
     void onlyALongWayIsForgotten() {
         Member near = new Member(2, "", "", "a");
         answer(near, 1, 100);

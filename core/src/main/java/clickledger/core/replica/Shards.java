@@ -57,6 +57,11 @@ public interface Shards {
         return 0;
     }
 
+    /** How much of a write's time is distance, by the present routes. In one site it is 0. Only a hint too. */
+    default long writeWayMs(ShardId shard) {
+        return 0;
+    }
+
     /** The map as this node has heard it, if it hears of any. Only a hint too: the shards' own logs decide who owns a key. */
     default Optional<ShardMap> heardMap() {
         return Optional.empty();

@@ -2,11 +2,15 @@ package clickledger.server.ingest;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * How many items a node may have under way to one shard. At rest that is room to ride out a failover or a burst, whose
  * queue then shrinks. Once a queue overflows, has grown for a second, or has stood for two, more is offered than the shard can do, and waiting
  * helps nobody. Then the limit is what the shard gets done in the target time, until nothing is refused for three seconds.
+ *
+ * <p>Items that travel stand in no queue. So all times are judged without the way to the leader and its majority, and the limit has room
+ * for that on top. Near and far nodes then keep the same queue, and a detour is no overload.
  */
 final class ItemLimit {
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
@@ -28,6 +32,7 @@ final class ItemLimit {
     private static final int EQUAL_SHARE = 128;
 
     private final int usualItems;
+    private final LongSupplier wayMs;
     private volatile int items;
     private volatile boolean refusedInWindow;
     private volatile long queuedUntilNs = Long.MIN_VALUE;
@@ -41,6 +46,7 @@ final class ItemLimit {
     private long windowStartNs;
     private long lastAnswerNs;
     private long answeredItems;
+    private long wayNs;
     private long quickestNs;
     private long slowestNs;
     private Window previous = Window.NONE;
@@ -58,7 +64,8 @@ final class ItemLimit {
     }
 
     /** At rest the limit is a second of the traffic, from one to two times {@code usualItems}. */
-    ItemLimit(int usualItems) {
+    ItemLimit(int usualItems, LongSupplier wayMs) {
+        this.wayMs = wayMs;
         this.usualItems = usualItems;
         items = usualItems;
         Arrays.fill(quickestAtRestNs, Long.MAX_VALUE);
@@ -94,7 +101,10 @@ final class ItemLimit {
         slowestNs = Math.max(slowestNs, nowNs - sentNs);
         long elapsedNs = nowNs - windowStartNs;
         if (elapsedNs >= SECOND_NS / WINDOWS_PER_SECOND) {
-            endWindow(new Window(answeredItems * SECOND_NS / elapsedNs, quickestNs, slowestNs, refusedInWindow));
+            // Heartbeats may still tell of a longer way than the answers have taken.
+            wayNs = Math.min(TimeUnit.MILLISECONDS.toNanos(wayMs.getAsLong()), quickestNs);
+            endWindow(new Window(
+                    answeredItems * SECOND_NS / elapsedNs, quickestNs - wayNs, slowestNs - wayNs, refusedInWindow));
             startWindow(nowNs);
         }
     }
@@ -119,7 +129,7 @@ final class ItemLimit {
         // One pause of the shard's must not starve it afterwards.
         long perSecond = Math.max(window.perSecond, previous.perSecond);
         long wanted = overloaded
-                ? (long) (perSecond * (double) targetNs / SECOND_NS) + usualItems / EQUAL_SHARE
+                ? (long) (perSecond * (double) (wayNs + targetNs) / SECOND_NS) + usualItems / EQUAL_SHARE
                 : Math.max(perSecond, usualItems);
         // Few answers that were all quick mean that few were asked for.
         boolean unused = overloaded && window.slowestNs < targetNs;
@@ -146,7 +156,7 @@ final class ItemLimit {
         // If a lower limit costs throughput and answers stay slow, a disk or the network has become slow.
         bestPerSecond = Math.max(bestPerSecond, Math.max(window.perSecond, previous.perSecond));
         targetNs = Math.min(targetNs, targetFor(window.quickestNs));
-        boolean drained = lastAnswerNs - window.quickestNs - overloadedSinceNs > SECOND_NS / WINDOWS_PER_SECOND;
+        boolean drained = lastAnswerNs - wayNs - window.quickestNs - overloadedSinceNs > SECOND_NS / WINDOWS_PER_SECOND;
         boolean starved = drained && window.quickestNs > targetNs && window.perSecond < bestPerSecond * 3 / 4;
         starvedWindows = starved ? starvedWindows + 1 : 0;
         if (starvedWindows == WINDOWS_PER_SECOND) {

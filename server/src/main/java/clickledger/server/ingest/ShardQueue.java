@@ -44,7 +44,7 @@ final class ShardQueue<P extends Part> {
         this.shards = shards;
         this.shard = shard;
         this.join = join;
-        limit = new ItemLimit(usualItems);
+        limit = new ItemLimit(usualItems, () -> shards.writeWayMs(shard));
         atCapacity = new Refusal(Refusal.Code.OVERLOADED, shard + " is at its capacity");
         notAnswering = new Refusal(Refusal.Code.UNAVAILABLE, shard + " is not answering");
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,8 @@ class ItemLimitTest {
     private static final int FAST = 1_350_000;
 
     private static final class Node {
-        final ItemLimit limit = new ItemLimit(1 << 17);
+        int wayMs;
+        final ItemLimit limit = new ItemLimit(1 << 17, () -> wayMs);
         int connections = Integer.MAX_VALUE;
         int underWay;
         long answered;
@@ -29,7 +32,7 @@ class ItemLimitTest {
     private final Random random = new Random(1);
     private final List<Node> nodes = Stream.generate(Node::new).limit(3).toList();
     private final ArrayDeque<Request> queued = new ArrayDeque<>();
-    private final ArrayDeque<Request> committing = new ArrayDeque<>();
+    private final PriorityQueue<Request> committing = new PriorityQueue<>(Comparator.comparingLong(Request::answerMs));
     private final List<Long> delaysMs = new ArrayList<>();
     private int commitMs = 20;
     private int connections = 1_000_000;
@@ -47,9 +50,9 @@ class ItemLimitTest {
             }
             for (int i = requestsInOneMs(capacity); i > 0 && !queued.isEmpty(); i--) {
                 Request next = queued.remove();
-                committing.add(new Request(next.node, next.sentMs, nowMs + commitMs));
+                committing.add(new Request(next.node, next.sentMs, nowMs + commitMs + next.node.wayMs));
             }
-            while (!committing.isEmpty() && committing.getFirst().answerMs <= nowMs) {
+            while (!committing.isEmpty() && committing.element().answerMs <= nowMs) {
                 answer(committing.remove());
             }
         }
@@ -196,6 +199,34 @@ class ItemLimitTest {
             run(400, 50_000, 250_000);
             assertThat(nodes).allMatch(node -> node.limit.items() == 1 << 17);
         }
+    }
+
+    /** The cut lasts until the detour is there, and then its connections are slow at first. */
+    @ParameterizedTest
+    @ValueSource(ints = {25_000, 60_000, 200_000})
+    void aLongDetourIsNoOverload(int rate) {
+        nodes.forEach(node -> node.wayMs = 20);
+        run(5_000, rate, 4 * rate);
+        run(1_500, rate, 0);
+        nodes.forEach(node -> node.wayMs = 200);
+        run(1_500, rate, 0.7 * rate);
+        run(2_000, rate, 4 * rate);
+
+        run(30_000, rate, 4 * rate);
+        assertThat(refused).isZero();
+        assertThat(nodes).noneMatch(node -> node.limit.hasQueue(nowMs * MS));
+    }
+
+    @Test
+    void aFarNodeKeepsItsShareOfAnOverloadedShard() {
+        nodes.forEach(node -> node.wayMs = 10);
+        nodes.getFirst().wayMs = 80;
+        run(2_000, 0.5 * FAST, FAST);
+        run(20_000, 1.5 * FAST, FAST);
+        run(5_000, 1.5 * FAST, FAST);
+
+        assertThat(answeredPerSecond(5_000)).isGreaterThan(0.98 * FAST);
+        assertThat(nodes).allMatch(node -> node.answered > 5 * FAST / 4);
     }
 
     @Test

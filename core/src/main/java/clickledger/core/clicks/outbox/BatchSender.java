@@ -21,6 +21,10 @@ import java.util.stream.Stream;
 final class BatchSender {
     private static final long TIMEOUT_MS = 5000;
     private static final long RETRY_MS = 100;
+
+    /** A delivery that took so long is stale. The watermark would wait a further round for the batches that have closed since. */
+    private static final long STALE_MS = 1000;
+
     private static final int MAX_STAND_INS = 4096;
 
     /**
@@ -42,6 +46,7 @@ final class BatchSender {
     private boolean busy;
     private long acknowledged;
     private long roundMs = Long.MIN_VALUE;
+    private long begunMs;
     private long awaitedBatch;
     private long lastClosed;
 
@@ -88,6 +93,7 @@ final class BatchSender {
     void wake() {
         if (leading && !busy && isDue()) {
             busy = true;
+            begunMs = context.loop().elapsedMs();
             context.loop().orStop(lane.after(acknowledged()).handle((batches, failure) -> {
                 if (failure == null) {
                     deliver(batches);
@@ -146,7 +152,7 @@ final class BatchSender {
                                 return;
                             }
                             busy = false;
-                            pause(applied.pauseMs());
+                            pause(context.loop().elapsedMs() - begunMs < STALE_MS ? applied.pauseMs() : 0);
                             wake();
                         });
     }
