@@ -59,16 +59,26 @@ public final class Router implements Shards {
 
     /** The same for a write with a ticket. */
     @Format(value = "net.with-ticket", since = 5)
-    record WithTicket(ShardId shard, long ticket, @Tagged Request<?> write) implements Request<Object>, Packed {
+    record WithTicket(
+            ShardId shard,
+            long ticket,
+            boolean modest,
+            @Tagged Request<?> write) implements Request<Object>, Packed {
         WithTicket(Packed.In in) {
-            this(ShardId.read(in.fields()), in.fields().readSigned(), (Request<?>) in.readRecord(Request.class));
+            this(ShardId.read(in.fields()), in.fields().readSigned(), in.readInt() == 1, (Request<?>)
+                    in.readRecord(Request.class));
         }
 
         @Override
         public void pack(Packed.Out out) {
             shard.writeTo(out.fields());
             out.fields().writeSigned(ticket);
+            out.fields().writeUnsigned(modest ? 1 : 0);
             out.writeRecord(write);
+        }
+
+        Request<?> asSent() {
+            return (modest ? ((Ticketed) write).asModest() : (Ticketed) write).withTicket(ticket);
         }
     }
 
@@ -83,8 +93,7 @@ public final class Router implements Shards {
                 (_, message) -> handleHere(message.shard(), message.request()).thenApply(answer -> answer));
         transport.serve(
                 WithTicket.class,
-                (_, message) -> handleHere(message.shard(), ((Ticketed) message.write()).withTicket(message.ticket()))
-                        .thenApply(answer -> answer));
+                (_, message) -> handleHere(message.shard(), message.asSent()).thenApply(answer -> answer));
         peers.onLeadersChanged(() -> unanswered.values().forEach(LeaderCall::followLeader));
     }
 
@@ -130,7 +139,7 @@ public final class Router implements Shards {
             return (CompletableFuture<R>) deadlines.bounded(handleHere(shard, request), node, timeoutMs);
         }
         Request<Object> message = request instanceof Ticketed write && write.ticket() != Ticketed.NONE
-                ? new WithTicket(shard, write.ticket(), request)
+                ? new WithTicket(shard, write.ticket(), write.modest(), request)
                 : new ToReplica(shard, request);
         return (CompletableFuture<R>) transport.call(node, message, timeoutMs);
     }

@@ -27,6 +27,10 @@ sealed interface Pending {
         };
     }
 
+    default boolean isModest() {
+        return this instanceof Attempts some && some.request().modest();
+    }
+
     CompletableFuture<?> answer();
 
     /** A request that may have to wait for a search of its ids' lineages. */

@@ -20,11 +20,12 @@ public record StoreAttempts(
         byte[] rows,
         int count,
         EntryDigest digest,
-        @JsonIgnore long ticket) implements Request<Stored>, Ticketed, Packed {
+        @JsonIgnore long ticket,
+        @JsonIgnore boolean modest) implements Request<Stored>, Ticketed, Packed {
     public static final int MAX_BYTES = 8 << 20;
 
     public StoreAttempts(byte[] rows, int count, EntryDigest digest) {
-        this(rows, count, digest, NONE);
+        this(rows, count, digest, NONE, false);
     }
 
     public StoreAttempts(byte[] rows, int count) {
@@ -48,7 +49,12 @@ public record StoreAttempts(
 
     @Override
     public StoreAttempts withTicket(long ticket) {
-        return new StoreAttempts(rows, count, digest, ticket);
+        return new StoreAttempts(rows, count, digest, ticket, modest);
+    }
+
+    @Override
+    public StoreAttempts asModest() {
+        return new StoreAttempts(rows, count, digest, ticket, true);
     }
 
     @Override

@@ -14,6 +14,16 @@ public interface Ticketed {
     /** The same write. */
     Request<?> withTicket(long ticket);
 
+    /** Whether it is of senders that ask for little beside a flood, and so may pass a queue. That travels with the ticket. */
+    default boolean modest() {
+        return false;
+    }
+
+    /** The same write, if its kind can pass no queue. */
+    default Ticketed asModest() {
+        return this;
+    }
+
     /** Of its items, and the same in any process. */
     long contentHash();
 

@@ -32,9 +32,9 @@ final class ClickLanes {
     /** By the token's name. */
     private final Map<String, Sender> senders = new ConcurrentHashMap<>();
 
-    ClickLanes(Supplier<Intake<ClickPart>> lanes) {
-        ordinary = new FairLanes<>(lanes);
-        replays = new FairLanes<>(lanes);
+    ClickLanes(Supplier<FairLanes<ClickPart>> lanes) {
+        ordinary = lanes.get();
+        replays = lanes.get();
     }
 
     void admit(Caller caller) {

@@ -1,7 +1,6 @@
 package clickledger.server.ingest;
 
 import clickledger.server.http.Caller;
-import java.util.function.Supplier;
 
 /**
  * Keeps a flood from getting other tokens refused. While the usual way to the shards is crowded, modest tokens have messages and limits
@@ -11,9 +10,9 @@ final class FairLanes<P extends Part> {
     private final Intake<P> usual;
     private final Intake<P> modest;
 
-    FairLanes(Supplier<Intake<P>> lanes) {
-        usual = lanes.get();
-        modest = lanes.get();
+    FairLanes(Intake<P> usual, Intake<P> modest) {
+        this.usual = usual;
+        this.modest = modest;
     }
 
     Intake<P> laneOf(Caller caller) {

@@ -89,9 +89,10 @@ final class Intake<P extends Part> {
                 .thenApply(all -> WriteAnswer.of(items, all, countsPending));
     }
 
-    /** Whether the next request might be refused. */
+    /** Whether the next request might be refused, or stand in a queue. */
     boolean isCrowded() {
-        return routing.queues().stream().anyMatch(queue -> queue.isHalfFull() || queue.hasRefusedLately());
+        return routing.queues().stream()
+                .anyMatch(queue -> queue.isHalfFull() || queue.hasRefusedLately() || queue.hasQueue());
     }
 
     int unansweredItems() {
