@@ -139,6 +139,34 @@ class RegionsTest {
         assertThat(sources).hasSizeGreaterThan(10).containsOnly(4);
     }
 
+    /** Admission would otherwise take the longer answers for a queue. */
+    @Test
+    void everyNodeKnowsAWritesWayRoundACutLinkWithinSecondsAndNoLeadMoves() {
+        forSeeds(Layout.regions("aabbc", 5), world -> {
+            world.scheduler().runFor(60_000);
+            assertWays(world, Map.of("aa", 10, "ab", 20, "ba", 20, "bb", 10, "ca", 70, "cb", 80));
+
+            for (Node one : nodesOf(world, "a")) {
+                nodesOf(world, "b").forEach(other -> world.network().cutLink(one.id(), other.id()));
+            }
+            assertNoLeadMoves(world, 3000);
+            assertWays(world, Map.of("aa", 60, "ab", 200, "ba", 190, "bb", 70, "ca", 120, "cb", 140));
+            assertNoLeadMoves(world, 20_000);
+        });
+    }
+
+    /** By the zones of the gateway and the leader. Each of up to six hops adds up to 4 ms. */
+    private static void assertWays(World world, Map<String, Integer> ms) {
+        leads(world)
+                .forEach((shard, leader) -> world.nodes().forEach(node -> {
+                    String zones =
+                            world.layout().zoneOf(node.id()) + world.layout().zoneOf(leader);
+                    assertThat(node.router().writeWayMs(shard) - ms.get(zones))
+                            .as(zones)
+                            .isBetween(0L, 24L);
+                }));
+    }
+
     @Test
     void leadsFollowALastingChangeOfTheDistances() {
         forSeeds(Layout.regions("aabbc", 5), world -> {

@@ -53,8 +53,8 @@ class RoundTripsTest {
         answer(leader, 600, 1);
         answer(leader, 130, 1);
         assertThat(trips.recentMs(3)).isEqualTo(130);
-
-        trips.heard(1, trips.own(List.of(leader)));
+        assertThat(trips.own(List.of(leader))).containsExactly(new Trip(3, 10, 120));
+        trips.heard(1, List.of(new Trip(3, 10, 120), new Trip(4, 10, 120), new Trip(5, 60)));
         trips.heard(3, List.of(new Trip(1, 10, 120), new Trip(2, 10, 120), new Trip(5, 70)));
         assertThat(trips.writeWayMs(3, ALL, _ -> true)).isEqualTo(130 + 70);
         assertThat(trips.writeWayMs(3, ALL, node -> node != 4)).isEqualTo(130 + 130);

@@ -232,6 +232,20 @@ class ClickLeaderTest {
     }
 
     @Test
+    void whatClosedWhileADeliveryWasHeldUpWaitsForNoRound() {
+        RecordingLedger ledger = shard.ledgers.getFirst();
+        shard.settle();
+        ledger.pauseMs = 9000;
+        ledger.heldUntil = new CompletableFuture<>();
+        shard.loop().run(3000);
+        int before = ledger.batches.size();
+
+        ledger.heldUntil.complete(null);
+        shard.loop().run(10);
+        assertThat(ledger.batches).hasSizeGreaterThan(before + 4);
+    }
+
+    @Test
     void clicksAreConfirmedWhileACheckpointIsStalled() {
         shard.loop().holdBackground(true);
         Attempt[] first = coldClicks("a", 20_000);

@@ -288,8 +288,8 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         if (!(request instanceof DeliverBatches batches)) {
             return (CompletableFuture<R>) leaders.apply(request);
         }
-        return CompletableFuture.supplyAsync(
-                () -> (R) ledgers.get(shard.index()).take(batches), loop);
+        RecordingLedger ledger = ledgers.get(shard.index());
+        return ledger.heldUntil.thenApplyAsync(_ -> (R) ledger.take(batches), loop);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Stands in for a ledger shard: it keeps each batch once, in order. */
@@ -30,6 +31,7 @@ final class RecordingLedger {
     boolean away;
     long pauseMs;
     int deliveries;
+    CompletableFuture<Void> heldUntil = CompletableFuture.completedFuture(null);
 
     /** Keeps batches but doesn't say so, so that the shard must keep them and send them again. */
     boolean losingAnswers;
