@@ -12,7 +12,7 @@ One machine can delay packets between namespaces, but its nodes share cores, a d
 
 Five 4-core virtual machines had the default five replicas, TLS, Cubic and packets of 1,500 bytes. Each region had a 4-core generator with a third of the load and 300 reads a second ([the scripts](../experiments/regions/README.md)).
 The network is a tunnel on the machines' own cores, and the hosts took 0.1 to 0.4 of a core from the mean server. So tails are noisy. The builds were 464a75f2 and 732b362d, primed.
-They alternated on one set of machines, new first, each time on a new cluster. The first run of 0.4.1 was on other machines, 80 minutes earlier. Timed parts are 30 s. Every total that was checked was exact.
+They alternated on one set of machines, new first, each time on a new cluster. The first of 0.4.1's four runs was on other machines, 80 minutes earlier. Timed parts are 30 s. Every total that was checked was exact.
 
 ## At 250,000 a second
 
@@ -20,9 +20,9 @@ p99 in ms. The targets are 50, 50 and 130.
 
 | sender | build | a | b | c |
 |---|---|---|---|---|
-| Java client | 0.4.1 | 71, 90, 58 | 87, 64, 87 | 153, 121, 181 |
+| Java client | 0.4.1 | 71, 90, 58, 203 | 87, 64, 87, 63 | 153, 121, 181, 122 |
 | | now | 50, 51, 53 | 59, 54, 58 | 110, 168, 133 |
-| Plain HTTP, local nodes | 0.4.1 | 284, 100, 73 | 128, 83, 78 | 271, 142, 177 |
+| Plain HTTP, local nodes | 0.4.1 | 284, 100, 73, 1002 | 128, 83, 78, 94 | 271, 142, 177, 151 |
 | | now | 100, 152, 73 | 80, 149, 76 | 146, 276, 241 |
 
 | medians, with the Java client | 0.4.1 | now |
@@ -50,5 +50,6 @@ By the code, `ItemLimit` takes the longer answers for a queue, and leads and the
 
 ## Offered 1.2 million a second
 
-0.4.1 confirmed 825,000 and 982,000, and the new build 949,000 and 799,000, with 2.4 to 2.7 cores busy and up to 200,000 packets a second in the tunnels.
-In one such run of the new build, five routes went round healthy links, for up to half a minute.
+0.4.1 confirmed 825,000, 982,000 and 1,080,000, and the new build 949,000 and 799,000, with 2.4 to 2.7 cores busy and up to 200,000 packets a second in the tunnels.
+In one such run of the new build, five routes went round healthy links, for up to half a minute. **So a loss against 0.4.1 is not ruled out.**
+With no delays the same machines took at least 1.24 and 1.19 million a second (0.4.1: 1.18 twice), so the target of 90% is missed.
