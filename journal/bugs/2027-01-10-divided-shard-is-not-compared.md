@@ -2,7 +2,7 @@
 
 **Found by** the [independent check of the later comparison](../measurements/check-of-the-later-comparison.md), made by a model. It takes lost history and a growth, in either order.
 
-**How it showed.** A day after a resend, the ids that [later rows](../../docs/set-aside.md#later-rows) had billed wrongly were not listed, and the folder stayed. Neither `status` nor the log said anything.
+**How it showed.** A day after a resend, the ids that [later rows](../../docs/internals/resend.md#later-rows) had billed wrongly were not listed, and the folder stayed. Neither `status` nor the log said anything.
 On three nodes the folder stayed in 3 of 3 runs, with the growth before the loss, before the resend and after it. The two runs with later rows listed none of their 40 and 160 wrong ids. With no growth, all were listed.
 A repeat of `set-aside resend` did list them.
 

@@ -43,7 +43,7 @@ In all 24 cases nothing was served until the witnesses were brought back, 12 s a
 ## Rows set aside after a true word
 
 Under load, kill a minority, reboot another node, and trust it. Writes that the kills cut short may then be set aside, with an error in the log, and `status` exits with 1. Nothing confirmed was lost.
-This is what fe2b231a intends, since a node [can't tell a true word from a false one](../../docs/set-aside.md#a-logs-last-write). On the three nodes, `set-aside resend` stored nothing and made `status` healthy.
+This is what fe2b231a intends, since a node [can't tell a true word from a false one](../../docs/internals/resend.md#a-logs-last-write). On the three nodes, `set-aside resend` stored nothing and made `status` healthy.
 
 ## The checker notices errors
 
