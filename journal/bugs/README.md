@@ -415,6 +415,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 
 ## Seals and audits
 
+- [The digest of rows can miss a high bit that is flipped in a whole column (open)](2027-01-10-row-digest-and-high-bits.md)
 - [A plain day of 50 million attempts never sealed](large-day-never-sealed.md)
 - [The manual's audit SQL mixed the shards' positions](2027-01-07-audit-sql-across-shards.md)
 - [`explain` said of an invoiced click that it was never counted](2027-01-07-billed-click-told-as-uncounted.md)

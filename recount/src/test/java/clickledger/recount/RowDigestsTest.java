@@ -4,10 +4,12 @@ import static clickledger.recount.Model.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.testkit.KnownIssue;
 import clickledger.testkit.SenderTexts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,5 +73,22 @@ class RowDigestsTest {
             recount.advance(_ -> List.of(segment), Long.MAX_VALUE);
             return List.copyOf(recount.partitions().values());
         }
+    }
+
+    @Test
+    @KnownIssue(failsWith = "files whose digest misses the flip")
+    void aTopBitThatIsFlippedInAWholeColumnChangesTheDigest() {
+        long column = RowDigests.code("ad_id");
+        SplittableRandom random = new SplittableRandom(1);
+        int missed = 0;
+        for (int file = 0; file < 100; file++) {
+            long change = 0;
+            for (long position = 0; position < 4; position++) {
+                long value = column + random.nextLong(1, Long.MAX_VALUE);
+                change += (RowDigests.mix(value ^ Long.MIN_VALUE) - RowDigests.mix(value)) * (2 * position + 1);
+            }
+            missed += change == 0 ? 1 : 0;
+        }
+        assertThat(missed).as("files whose digest misses the flip").isZero();
     }
 }
