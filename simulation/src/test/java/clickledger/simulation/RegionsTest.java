@@ -9,6 +9,7 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Layout;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
@@ -153,6 +154,30 @@ class RegionsTest {
             assertWays(world, Map.of("aa", 60, "ab", 200, "ba", 190, "bb", 70, "ca", 120, "cb", 140));
             assertNoLeadMoves(world, 20_000);
         });
+    }
+
+    /** Its heartbeats pass, and it applies all that it gets. But counts would wait for it. */
+    @Test
+    void aFollowerWhoseEntriesAreHeldUpIsRelieved() {
+        Schedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
+        World world = schedule.world();
+        Group group = world.group(ShardId.click(1));
+        int leader = group.leaders().getFirst().node().id();
+        Member late = group.members().stream()
+                .filter(member ->
+                        member.duty() == Duty.COMPUTING && member.node().id() != leader)
+                .findFirst()
+                .orElseThrow();
+
+        world.network().silenceDataLane(leader, late.node().id());
+        for (int step = 0; step < 12; step++) {
+            schedule.clickAds(10);
+            world.scheduler().runFor(200);
+        }
+
+        assertThat(group.members())
+                .filteredOn(member -> !member.equals(late) && member.duty() == Duty.COMPUTING)
+                .hasSize(3);
     }
 
     /** By the zones of the gateway and the leader. Each of up to six hops adds up to 4 ms. */

@@ -35,6 +35,9 @@ public final class Leadership {
     /** A follower that lacks entries and stores none for this long is not counted on. */
     private static final long STORING_MS = 1000;
 
+    /** Counts wait for the followers that compute, so one that is this far behind should be relieved. */
+    private static final int LAG_TICKS = (int) (1000 / RaftNetwork.TICK_MS);
+
     private final Raft raft;
     private final NodeLoop loop;
     private final Consumer<Runnable> steps;
@@ -43,6 +46,9 @@ public final class Leadership {
     private final Map<Integer, Heard> heard = new HashMap<>();
 
     private final Map<MemberId, StallTimer> stored = new HashMap<>();
+
+    /** The commit index at each of this term's last ticks. */
+    private final ArrayDeque<Long> committed = new ArrayDeque<>();
 
     /** These wait while the lead is being passed on. If that fails they are appended after all, in their order. */
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
@@ -146,6 +152,14 @@ public final class Leadership {
         return followers().anyMatch(follower -> follower.id().node() == node && follower.isAnswering());
     }
 
+    /** Whether a follower on that node lacks what was committed a second ago, as behind a link that is too thin. */
+    public boolean lags(int node) {
+        return committed.size() == LAG_TICKS
+                && followers()
+                        .anyMatch(follower ->
+                                follower.id().node() == node && follower.matchIndex() < committed.getFirst());
+    }
+
     /** The voters that have been fit to lead for at least {@code fitForMs}, the most up to date first. Some must warm first. */
     public List<MemberId> candidates(long fitForMs) {
         Log log = raft.log();
@@ -233,6 +247,10 @@ public final class Leadership {
                         .look(follower.matchIndex(), raft.log().lastIndex());
             }
             commits.look(raft.log().commitIndex(), raft.log().lastIndex());
+            committed.add(raft.log().commitIndex());
+            if (committed.size() > LAG_TICKS) {
+                committed.removeFirst();
+            }
         }
     }
 
@@ -292,6 +310,7 @@ public final class Leadership {
             // What a member said before this term says little about it now.
             heard.clear();
             stored.clear();
+            committed.clear();
             commits = new StallTimer(RaftNetwork.TICK_MS);
             proposals.forEach(proposal -> proposal.onRefused().run());
             proposals.clear();

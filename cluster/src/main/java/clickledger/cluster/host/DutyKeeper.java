@@ -325,7 +325,7 @@ final class DutyKeeper {
     /** It sends nothing while exactly the chosen ones compute, since none of them is spare then. */
     private void askFollowers(Leadership leadership, List<Integer> voters, Map<Integer, ReplicaReport> reports) {
         List<FollowerChoice.Follower> followers = inTurnAfter(services.self(), voters)
-                .map(node -> follower(node, leadership.hears(node) ? reports.get(node) : null))
+                .map(node -> follower(node, leadership.hears(node) ? reports.get(node) : null, leadership.lags(node)))
                 .toList();
         Set<Integer> chosen = choice.choose(followers, RaftHost.CHECK_MS);
         boolean someMustWarm = followers.stream().anyMatch(one -> chosen.contains(one.node()) && !one.computes());
@@ -338,7 +338,7 @@ final class DutyKeeper {
         }
     }
 
-    private FollowerChoice.Follower follower(int node, @Nullable ReplicaReport report) {
+    private FollowerChoice.Follower follower(int node, @Nullable ReplicaReport report, boolean lags) {
         Map<Integer, Peers.NodeView> views = new HashMap<>();
         services.peers().nodes().forEach(view -> views.put(view.member().id(), view));
         Peers.NodeView view = views.get(node);
@@ -353,7 +353,7 @@ final class DutyKeeper {
                 .sum();
         return new FollowerChoice.Follower(
                 node,
-                isAvoided(node) ? FollowerChoice.Health.AVOIDED : FollowerChoice.Health.SOUND,
+                isAvoided(node) || lags ? FollowerChoice.Health.AVOIDED : FollowerChoice.Health.SOUND,
                 !report.storing(),
                 view.member().zone().equals(own.member().zone()),
                 load);

@@ -19,7 +19,7 @@ public final class FollowerChoice {
     /** How far a follower can be relied on, the best first. */
     public enum Health {
         SOUND,
-        /** Its node is slow, or about to stop. */
+        /** It lags, or its node is slow or about to stop. */
         AVOIDED,
         /** It doesn't answer, or doesn't serve. */
         OUT

@@ -118,7 +118,7 @@ public final class PeerTransport implements Transport, Wiring, AutoCloseable {
         try {
             CompletableFuture<?> answer = node == self
                     ? deadlines.bounded(dispatch(self, request), self, timeoutMs)
-                    : routes.link(node, request.lane()).call(request, timeoutMs);
+                    : routes.link(node, request, true).call(request, timeoutMs);
             return (CompletableFuture<R>) answer;
         } catch (Refusal refusal) {
             return CompletableFuture.failedFuture(refusal);
@@ -135,7 +135,7 @@ public final class PeerTransport implements Transport, Wiring, AutoCloseable {
         if (node == self) {
             forget(dispatch(self, request));
         } else if (directory.find(node).isPresent()) {
-            routes.link(node, request.lane()).send(request);
+            routes.link(node, request, false).send(request);
         }
     }
 

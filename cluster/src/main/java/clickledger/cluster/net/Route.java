@@ -1,23 +1,33 @@
 package clickledger.cluster.net;
 
+import clickledger.core.replica.Request;
 import clickledger.core.replica.Request.Lane;
-import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** The links to one machine that are chosen together, and all pass through one relay, or none. */
-record Route(Link urgent, Link data, Link bulk) {
+/**
+ * The links to one machine that are chosen together, and all pass through one relay, or none.
+ *
+ * @param entries for the data that wants no answer, which is log entries above all. It is {@code data} itself unless this is a detour. There
+ *     TCP may take many seconds to reach their rate, and clicks and batches must not wait behind a follower's backlog
+ */
+record Route(Link urgent, Link data, Link entries, Link bulk) {
     /** For the calls on a route that is left though it works. */
     private static final long LINGER_MS = 30_000;
 
-    static Route of(Function<Lane, Link> links) {
-        return new Route(links.apply(Lane.URGENT), links.apply(Lane.DATA), links.apply(Lane.BULK));
+    static Route of(Function<Lane, Link> links, boolean isDetour) {
+        Link data = links.apply(Lane.DATA);
+        return new Route(
+                links.apply(Lane.URGENT), data, isDetour ? links.apply(Lane.DATA) : data, links.apply(Lane.BULK));
     }
 
-    Link of(Lane lane) {
-        return switch (lane) {
+    /** A ping judges the route, so it joins the longer queue. */
+    Link of(Request<?> request, boolean wantsAnswer) {
+        return switch (request.lane()) {
             case PROBE -> throw new IllegalArgumentException("probes follow no route");
             case URGENT -> urgent;
-            case DATA -> data;
+            case DATA ->
+                !wantsAnswer || (request instanceof Detours.Ping && entries.waitMs() > data.waitMs()) ? entries : data;
             case BULK -> bulk;
         };
     }
@@ -26,17 +36,21 @@ record Route(Link urgent, Link data, Link bulk) {
     Wiring.Gauge gauge(long streamWaitMs) {
         return new Wiring.Gauge(
                 urgent.waitMs(),
-                data.waitMs(),
+                Math.max(data.waitMs(), entries.waitMs()),
                 Math.max(streamWaitMs, bulk.isConnected() ? bulk.waitMs() : 0),
-                urgent.sentBytes() + data.sentBytes() + bulk.sentBytes(),
-                urgent.receivedBytes() + data.receivedBytes() + bulk.receivedBytes());
+                links().mapToLong(Link::sentBytes).sum(),
+                links().mapToLong(Link::receivedBytes).sum());
     }
 
     void reset() {
-        List.of(urgent, data, bulk).forEach(Link::reset);
+        links().forEach(Link::reset);
     }
 
     void retire(boolean gently) {
-        List.of(urgent, data, bulk).forEach(link -> link.retire(gently ? LINGER_MS : 0));
+        links().forEach(link -> link.retire(gently ? LINGER_MS : 0));
+    }
+
+    private Stream<Link> links() {
+        return Stream.of(urgent, data, entries, bulk).distinct();
     }
 }

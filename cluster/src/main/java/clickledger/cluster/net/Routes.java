@@ -4,6 +4,7 @@ import static clickledger.cluster.net.Wiring.DIRECT;
 
 import clickledger.cluster.config.Member;
 import clickledger.core.replica.Refusal;
+import clickledger.core.replica.Request;
 import clickledger.core.replica.Request.Lane;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +41,13 @@ final class Routes {
         return new Refusal(Refusal.Code.UNAVAILABLE, "node " + node + " is not a member");
     }
 
-    Link link(int node, Lane lane) {
+    Link link(int node, Request<?> request, boolean wantsAnswer) {
         Machine machine = machineOf(node).orElseThrow(() -> noMember(node));
-        if (lane == Lane.PROBE) {
+        if (request.lane() == Lane.PROBE) {
             return probes.computeIfAbsent(machine, known -> links.create(known.member(), DIRECT, Lane.PROBE));
         }
         Route route = routes.get(machine);
-        return (route == null ? open(machine) : route).of(lane);
+        return (route == null ? open(machine) : route).of(request, wantsAnswer);
     }
 
     /** Empty unless it has been used. */
@@ -97,7 +98,8 @@ final class Routes {
 
     private synchronized Route open(Machine machine) {
         int via = via(machine.member().id());
-        return routes.computeIfAbsent(machine, _ -> Route.of(lane -> links.create(machine.member(), via, lane)));
+        return routes.computeIfAbsent(
+                machine, _ -> Route.of(lane -> links.create(machine.member(), via, lane), via != DIRECT));
     }
 
     private Optional<Machine> machineOf(int node) {

@@ -132,6 +132,26 @@ class RelayTest {
         assertThat(written.get()).isLessThan(LARGE);
     }
 
+    /** The test plays node 2, and reads nothing from the connection that has the entries. */
+    @Test
+    void aCallWaitsBehindNoEntriesThoughTheirWaitCounts() throws Exception {
+        startCaller(false);
+        start(3, null);
+        try (ServerSocket callee = new ServerSocket(listening.get(1), 1, LOOPBACK)) {
+            callee.setSoTimeout((int) PATIENCE.toMillis());
+            caller.send(2, new Echo(0, new byte[20 << 20]));
+            try (Socket _ = callee.accept()) {
+                await().atMost(PATIENCE).until(() -> caller.gauge(2).dataWaitMs() > 0);
+                var _ = echo(new byte[1000]);
+                try (Socket calls = callee.accept()) {
+                    calls.setSoTimeout((int) PATIENCE.toMillis());
+                    assertThat(calls.getInputStream().readNBytes(1000)).hasSize(1000);
+                    assertThat(calls.getInputStream().available()).isLessThan(1000);
+                }
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDeadNodeIsAsDeadAsWithoutARelay(boolean tls) throws IOException {
