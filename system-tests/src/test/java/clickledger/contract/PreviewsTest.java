@@ -78,7 +78,20 @@ class PreviewsTest {
 
         assertThat(beforeMicros - total("cost_micros"))
                 .isEqualTo(preview.get("cost_micros").longValue());
-        assertThat(Api.row(preview, "unmatched", "bad")).isEqualTo(Api.row(sent, "pending", "bad"));
+        assertThat(sent.get("pending")).as("pending, of %s", sent).isEqualTo(preview.get("unmatched"));
+        // If a lead moves meanwhile, its shard's ties are in doubt, and the command asks for the file again.
+        assertThat(sent.get("bad").longValue() + sent.get("unconfirmed").longValue())
+                .as("bad or unconfirmed, of %s", sent)
+                .isEqualTo(preview.get("bad").longValue());
+        JsonNode again = ManualCluster.eventually()
+                .until(
+                        () -> voidFile(file, "--reason=fraud"),
+                        it -> it.get("unconfirmed").longValue() == 0);
+        assertThat(Api.row(again, "pending", "bad"))
+                .as("pending and bad, of %s", again)
+                .isEqualTo(Api.row(preview, "unmatched", "bad"));
+        assertThat(beforeMicros - total("cost_micros"))
+                .isEqualTo(preview.get("cost_micros").longValue());
         ties += preview.get("bad").longValue();
         voided += preview.get("clicks").longValue();
     }

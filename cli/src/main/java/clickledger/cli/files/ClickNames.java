@@ -62,7 +62,7 @@ final class ClickNames {
 
     private void readTogether(List<Asked> batch) {
         Map<Integer, Optional<NamedClick>> read =
-                lookUp(batch.stream().map(Asked::row).toList());
+                lookUp(client, batch.stream().map(Asked::row).toList());
         for (int index = 0; index < batch.size(); index++) {
             if (read.containsKey(index)) {
                 batch.get(index).answer().complete(read.get(index));
@@ -73,7 +73,7 @@ final class ClickNames {
     }
 
     /** By the rows' places, without those that are left unread. */
-    private Map<Integer, Optional<NamedClick>> lookUp(List<Verdict> rows) {
+    static Map<Integer, Optional<NamedClick>> lookUp(ClickLedgerClient client, List<Verdict> rows) {
         JsonNode found = client.postRepeatable(
                 "/v1/clicks/lookup",
                 Map.of("clicks", rows.stream().map(ClickNames::nameOf).toList()));
@@ -105,6 +105,6 @@ final class ClickNames {
 
     private Optional<NamedClick> findAlone(Verdict row) {
         // Only a tie leaves a request's one name unread.
-        return lookUp(List.of(row)).values().stream().findAny().orElseThrow(Tie::new);
+        return lookUp(client, List.of(row)).values().stream().findAny().orElseThrow(Tie::new);
     }
 }

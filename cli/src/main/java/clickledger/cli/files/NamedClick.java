@@ -25,7 +25,18 @@ record NamedClick(Instant eventTime, boolean isVoid, long costMicros, String bil
      * @throws ApiException also if the id {@link #hasTooManyAttempts}
      */
     static @Nullable NamedClick find(ClickLedgerClient client, Verdict row) {
-        return storyOf(client, row).map(NamedClick::ofStory).orElse(null);
+        try {
+            return storyOf(client, row).map(NamedClick::ofStory).orElse(null);
+        } catch (ApiException tie) {
+            if (row.advertiserId() == null || !"conflict".equals(tie.code())) {
+                throw tie;
+            }
+            // A story is asked for with no advertiser, and the row's may settle the tie.
+            return ClickNames.lookUp(client, List.of(row)).values().stream()
+                    .findAny()
+                    .orElseThrow(() -> tie)
+                    .orElse(null);
+        }
     }
 
     static NamedClick ofLookup(JsonNode click) {
