@@ -409,7 +409,8 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend left out a row of an unlisted last write, and exited with 0](2027-01-10-left-out-row-is-not-listed.md)
 - [An old disk with more records erases the mark that should refuse it](2027-01-10-old-disk-outranks-a-passed-mark.md)
 - [With no fault, a first attempt was answered `duplicate`](2027-01-10-first-attempt-called-duplicate.md)
-- [A void costs more, the more others there have been (open)](2027-01-10-voids-cost-more-with-age.md)
+- [A void costs more, the more others there have been](2027-01-10-voids-cost-more-with-age.md)
+- [A void file's preview and its sending counted other bad rows](2027-01-10-preview-and-sending-count-other-bad-rows.md)
 - [A lagging archive was encoded twice](2027-01-10-archive-encoded-twice.md)
 - [A replica's stop waited for a copy that got no answer](stop-waited-for-a-lost-copy.md)
 

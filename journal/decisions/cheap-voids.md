@@ -53,6 +53,6 @@ Single figures are µs a void from profiles on that busy machine, where an order
 After the first three, the 28 were: the history on two replicas 4.1, the rest of applying 2.3, the leader's lookups and entry 3.3, the reads ahead 1.5, writing histories 2.1, the ledger and the archive 1.3, the log 1.9,
 the gateway 1.7, the collector 1.5, and 4.8 between nodes, much of which follows time and not voids. No part stands out. Merges of histories add about 1.3 for each of their tiers, of which a real shard has three.
 
-**Age is the real cliff, and is [open](../bugs/2027-01-10-voids-cost-more-with-age.md):** each void asks every run of histories of the last 62 days.
+**Age was the real cliff,** since each void asked every run of histories of the last 62 days. [An index and lulls](old-histories.md) have ended that.
 
 **Tests.** `ReadAheadTest`, and `IdIndexPropertyTest`, which keeps whatever was read ahead, however stale.

@@ -33,9 +33,10 @@ record HealedAudit(World world) {
     /** All that a child may keep when its plan was called off. */
     private static final String OF_ANY_MEMBER = "log/.*|files/\\.work.*";
 
-    /** A recount that doesn't lead to the seal leaves carried files, as docs/internals/sealing.md says. A saved table is in no checkpoint. */
+    /** A recount that doesn't lead to the seal leaves carried files, as docs/internals/sealing.md says. A saved table and an index of histories are in no checkpoint. */
     private static final String OF_A_REPLICA = OF_ANY_MEMBER
-            + "|checkpoint|copied|scrubbed|parent/[^/]+|files/attempts_carried-.*|files/ids-table-\\d\\.cache";
+            + "|checkpoint|copied|scrubbed|parent/[^/]+|files/attempts_carried-.*|files/ids-table-\\d\\.cache"
+            + "|files/histories-index-\\d-\\p{XDigit}+\\.cache";
 
     void run() {
         // It has passed the SetAsideAudit, and the archive has all that was confirmed.

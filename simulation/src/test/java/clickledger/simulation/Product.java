@@ -26,6 +26,7 @@ import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.ids.TableShape;
 import clickledger.storage.runs.PackedRunStore;
 import clickledger.storage.verdicts.RunVerdictStore;
+import clickledger.storage.verdicts.StoreShape;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,9 @@ final class Product {
     private static final long[] ID_MEMORY_BYTES = {1 << 20, 1, 16 << 10};
 
     private static final int TABLE_PART_LINES = 16;
+
+    /** Every other node indexes its verdict runs, and logs lulls if it leads, as a real one does after millions of voids. */
+    private static final StoreShape LARGE_RUNS = new StoreShape(0, 1, 12);
 
     /** The node that has the most of it. */
     static final int ROOMY_NODE = 3;
@@ -160,7 +164,7 @@ final class Product {
         return new ClickShard.Builder(
                 SegmentedIdIndex.factory(
                         () -> idBytes, () -> idBytes / 8, new TableShape(TABLE_PART_LINES, node % 2, 2)),
-                RunVerdictStore.FACTORY,
+                RunVerdictStore.factory(node % 2 == 0 ? StoreShape.REAL : LARGE_RUNS),
                 archive,
                 outboxBytes);
     }

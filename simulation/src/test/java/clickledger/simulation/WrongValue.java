@@ -147,7 +147,7 @@ enum WrongValue {
             case ARCHIVE_FILE -> withWrongFile(context, "attempts-.*", trigger);
             case MANIFEST_PART -> withWrongFile(context, "manifest-.*", trigger);
             case LOCATOR, DISGUISED_LOCATOR -> withWrongFile(context, "ids-.*locator", trigger);
-            case VERDICT_RUN, DISGUISED_VERDICT_RUN -> withWrongFile(context, "histories-.*", trigger);
+            case VERDICT_RUN, DISGUISED_VERDICT_RUN -> withWrongFile(context, "histories-.*\\.run", trigger);
             case LEDGER_RUN_FILE -> withWrongFile(context, "publishes-.*", trigger);
             case STATEMENT_FILE -> withWrongFile(context, ".*statement", trigger);
             case CLICK_CHECKPOINT, LEDGER_CHECKPOINT, CONTROL_CHECKPOINT -> withWrongCheckpoint(context, trigger);

@@ -382,18 +382,22 @@ final class ClickMachine implements ShardState {
         List<byte[]> codes = new ArrayList<>();
         int first = 0;
         for (Writes.VerdictGroup group : groups) {
-            codes.add(group.isStale(stampMs()) ? new byte[0] : applyVerdicts(group.verdicts(), clicks, first));
+            codes.add(group.isStale(stampMs()) ? new byte[0] : applyVerdicts(group, clicks, first));
             first += group.verdicts().size();
         }
         return codes;
     }
 
-    private byte[] applyVerdicts(List<Verdict> group, List<List<Candidate>> clicks, int first) {
-        byte[] codes = new byte[group.size()];
+    private byte[] applyVerdicts(Writes.VerdictGroup group, List<List<Candidate>> clicks, int first) {
+        byte[] codes = new byte[group.verdicts().size()];
         for (int i = 0; i < codes.length; i++) {
-            ids.appendVerdict(group.get(i), stampMs());
-            digests.addVerdict(group.get(i), position, stampMs());
-            codes[i] = judge(group.get(i), clicks.get(first + i)).code();
+            Verdict verdict = group.verdicts().get(i);
+            ids.appendVerdict(verdict, stampMs());
+            digests.addVerdict(verdict, position, stampMs());
+            if (!group.lulls().isEmpty()) {
+                verdicts.recall(verdict.clickId(), group.lulls().get(i), stampMs());
+            }
+            codes[i] = judge(verdict, clicks.get(first + i)).code();
         }
         verdicts.commit(stampMs());
         tally.verdicts += codes.length;

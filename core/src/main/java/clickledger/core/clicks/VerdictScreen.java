@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import clickledger.core.clicks.verdicts.Candidate;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ItemStatus;
@@ -27,6 +28,7 @@ final class VerdictScreen {
     private final List<Integer> keptPlaces = new ArrayList<>();
     private final List<Verdict> kept = new ArrayList<>();
     private final List<List<Candidate>> candidates = new ArrayList<>();
+    private final List<Lull> lulls = new ArrayList<>();
 
     private final List<String> misses = new ArrayList<>();
     private final List<String> waits = new ArrayList<>();
@@ -51,7 +53,7 @@ final class VerdictScreen {
                 .boxed()
                 .collect(groupingBy(place -> verdicts.get(place).clickId(), LinkedHashMap::new, toList()));
         placesById.forEach((clickId, places) -> {
-            Verdicts.Rehearsal id = stored.of(clickId);
+            Verdicts.Rehearsal id = stored.of(clickId, found.lullAt(places.getFirst()));
             for (int place : places) {
                 Verdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
@@ -91,11 +93,14 @@ final class VerdictScreen {
         for (int place : keptPlaces) {
             kept.add(verdicts.get(place));
             candidates.add(found.candidates().get(place));
+            if (!found.lulls().isEmpty()) {
+                lulls.add(found.lullAt(place));
+            }
         }
     }
 
     Writes.VerdictGroup group() {
-        return new Writes.VerdictGroup(kept, stampMs, Writes.Found.of(candidates));
+        return new Writes.VerdictGroup(kept, stampMs, Writes.Found.of(candidates), lulls);
     }
 
     boolean keptAll() {

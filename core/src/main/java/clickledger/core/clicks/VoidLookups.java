@@ -19,9 +19,11 @@ import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
 import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.LineageRead;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.clicks.verdicts.NearClicks.Earlier;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
+import clickledger.core.io.DamagedFileException;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.FairQueue;
@@ -34,9 +36,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,9 +94,18 @@ final class VoidLookups {
      * @param candidates for each verdict
      * @param filed spares the lookup of the entry its reads. It is not logged
      * @param lineages likewise
+     * @param lulls of each verdict's history, or none
      */
     record Result(
-            long stampMs, List<List<Candidate>> candidates, Map<String, FiledClick> filed, List<LineageRead> lineages) {
+            long stampMs,
+            List<List<Candidate>> candidates,
+            Map<String, FiledClick> filed,
+            List<LineageRead> lineages,
+            List<Lull> lulls) {
+        Lull lullAt(int place) {
+            return lulls.isEmpty() ? Lull.NONE : lulls.get(place);
+        }
+
         /** Whether the verdict at this place is a void with neither a time nor a click. */
         boolean isBlind(Verdict verdict, int place) {
             return GapVoids.isUntimedVoid(verdict)
@@ -106,10 +117,31 @@ final class VoidLookups {
      * The quick part of the lookup. The future completes on the loop, where the index reads what the reads ahead could
      * not. So its failure is one of {@link LookupFailures}.
      *
+     * @param lulls null if there are none to find
      * @param isRepeat whether a void's key is held, so that its click makes no difference. The retry of a request whose
      *     search outlasted its sender's patience is then quick
      */
-    CompletableFuture<Search> begin(List<Verdict> verdicts, Predicate<Verdict> isRepeat) {
+    CompletableFuture<Search> begin(
+            List<Verdict> verdicts, @Nullable Function<String, Lull> lulls, BiPredicate<Verdict, Lull> isRepeat) {
+        if (lulls == null || verdicts.isEmpty()) {
+            return beginWith(verdicts, List.of(), isRepeat);
+        }
+        return readTurns
+                .run(verdicts.getFirst().author(), () -> loop.blocking(() -> lullsOf(verdicts, lulls)))
+                .thenCompose(found -> beginWith(verdicts, found, isRepeat));
+    }
+
+    /** None if a file can't be read. It may just have been merged, and the loop meets any damage by itself. */
+    private static List<Lull> lullsOf(List<Verdict> verdicts, Function<String, Lull> lulls) {
+        try {
+            return verdicts.stream().map(Verdict::clickId).map(lulls).toList();
+        } catch (DamagedFileException | Refusal _) {
+            return List.of();
+        }
+    }
+
+    private CompletableFuture<Search> beginWith(
+            List<Verdict> verdicts, List<Lull> lulls, BiPredicate<Verdict, Lull> isRepeat) {
         long nowMs = stampMs.getAsLong();
         IdIndex.ClickReads reads = ids.readAhead(verdicts.stream()
                 .filter(verdict -> isRecentVoid(verdict, nowMs))
@@ -120,7 +152,11 @@ final class VoidLookups {
                 : CompletableFuture.completedFuture(reads.make());
         return read.thenCompose(filed -> {
             Search begun = new Search(ids, verdicts, filed, stampMs.getAsLong());
-            begun.questions.keySet().removeIf(place -> isRepeat.test(verdicts.get(place)));
+            begun.lulls = lulls;
+            begun.questions
+                    .keySet()
+                    .removeIf(place ->
+                            isRepeat.test(verdicts.get(place), lulls.isEmpty() ? Lull.NONE : lulls.get(place)));
             IdHistory history = ids.history();
             return !verdicts.isEmpty() && history.hasBackfillSince(nowMs - IdIndex.HISTORY_MS)
                     ? readTurns.run(
@@ -171,6 +207,7 @@ final class VoidLookups {
         private final Map<Integer, Verdict> inexact = new LinkedHashMap<>();
 
         private List<LineageRead> lineages = List.of();
+        private List<Lull> lulls = List.of();
 
         Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
             this.verdicts = verdicts;
@@ -265,7 +302,11 @@ final class VoidLookups {
                     .keySet()
                     .forEach(place -> candidates.set(place, next.next().found()));
             return new Result(
-                    answers.stream().mapToLong(Answer::stampMs).reduce(nowMs, Math::min), candidates, filed, lineages);
+                    answers.stream().mapToLong(Answer::stampMs).reduce(nowMs, Math::min),
+                    candidates,
+                    filed,
+                    lineages,
+                    lulls);
         }
     }
 }

@@ -4,6 +4,7 @@ import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,16 +29,26 @@ record Writes(
         IdDecisions findings,
         RowCounts summed) {
 
+    /** Then it needs format version 5. */
+    boolean hasLulls() {
+        return verdicts.stream().anyMatch(group -> !group.lulls().isEmpty());
+    }
+
     /**
      * One request's verdicts, with the clicks that the leader looked up for them. That search can be long, so it is made
      * before they join an entry.
      *
      * @param lookedUpAtMs the shard's stamp at the lookup
      * @param found in the order of the verdicts
+     * @param lulls of each verdict's history, all with one end; or none
      */
-    record VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found) {
+    record VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found, List<Lull> lulls) {
         /** A lookup serves for this long. By then a click stamped after it is still well inside the horizon. */
         static final long FRESH_MS = 3_600_000;
+
+        VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found) {
+            this(verdicts, lookedUpAtMs, found, List.of());
+        }
 
         /** A stale group stores nothing, and the leader looks again. */
         boolean isStale(long stampMs) {

@@ -7,6 +7,7 @@ import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Links;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,6 +30,11 @@ final class WritesCodec {
     /** The rest of the flags' byte has {@link IdDecisions#inFlight}, which is 0 before format version 5. */
     private static final int IN_FLIGHT_SHIFT = 2;
 
+    private static final int TICK = 1;
+
+    /** In the tick's byte, from format version 5: each group ends with its lulls. */
+    private static final int LULLS = 2;
+
     private WritesCodec() {}
 
     static byte[] encode(Writes writes) {
@@ -41,13 +47,17 @@ final class WritesCodec {
         out.writeSigned(writes.digest().sum());
         out.writeSigned(writes.digest().indexedSum());
         out.writeSigned(writes.stampMs());
-        out.writeByte(writes.tick() ? 1 : 0);
+        boolean hasLulls = writes.hasLulls();
+        out.writeByte((writes.tick() ? TICK : 0) | (hasLulls ? LULLS : 0));
         out.writeUnsigned(writes.verdicts().size());
         for (Writes.VerdictGroup group : writes.verdicts()) {
             out.writeUnsigned(group.verdicts().size());
             group.verdicts().forEach(verdict -> VerdictRows.append(out, verdict));
             out.writeSigned(group.lookedUpAtMs());
             write(out, group.found(), group.verdicts());
+            if (hasLulls) {
+                writeLulls(out, group.lulls());
+            }
         }
         out.writeUnsigned(writes.delivered().length);
         for (long number : writes.delivered()) {
@@ -77,8 +87,9 @@ final class WritesCodec {
         Boundaries boundaries = new Boundaries(readInts(in), (flags & ROLLS) != 0, (flags & INFERRED) != 0);
         EntryDigest digest = new EntryDigest(in.readSigned(), in.readSigned());
         long stampMs = in.readSigned();
-        boolean tick = in.readByte() != 0;
-        List<Writes.VerdictGroup> groups = readList(in, WritesCodec::readGroup);
+        int tickFlags = in.readByte();
+        boolean tick = (tickFlags & TICK) != 0;
+        List<Writes.VerdictGroup> groups = readList(in, _ -> readGroup(in, (tickFlags & LULLS) != 0));
         long[] delivered = new long[(int) in.readUnsigned()];
         for (int i = 0; i < delivered.length; i++) {
             delivered[i] = in.readUnsigned();
@@ -161,9 +172,26 @@ final class WritesCodec {
         return all;
     }
 
-    private static Writes.VerdictGroup readGroup(ByteReader in) {
+    private static Writes.VerdictGroup readGroup(ByteReader in, boolean hasLulls) {
         List<Verdict> verdicts = readList(in, VerdictRows::read);
-        return new Writes.VerdictGroup(verdicts, in.readSigned(), readFound(in, verdicts));
+        return new Writes.VerdictGroup(
+                verdicts, in.readSigned(), readFound(in, verdicts), hasLulls ? readLulls(in) : List.of());
+    }
+
+    /** Their end, and for each a zero if its id had no history, or else its length plus one. */
+    private static void writeLulls(ByteWriter out, List<Lull> lulls) {
+        out.writeSigned(lulls.isEmpty() ? 0 : lulls.getFirst().beforeMs());
+        out.writeUnsigned(lulls.size());
+        lulls.forEach(
+                lull -> out.writeUnsigned(lull.afterMs() == Lull.EVER ? 0 : 1 + lull.beforeMs() - lull.afterMs()));
+    }
+
+    private static List<Lull> readLulls(ByteReader in) {
+        Lull never = new Lull(Lull.EVER, in.readSigned());
+        return readList(in, _ -> {
+            long length = in.readUnsigned();
+            return length == 0 ? never : new Lull(1 + never.beforeMs() - length, never.beforeMs());
+        });
     }
 
     private static List<Writes.Found> readFound(ByteReader in, List<Verdict> verdicts) {

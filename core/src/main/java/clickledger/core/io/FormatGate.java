@@ -28,6 +28,9 @@ public enum FormatGate {
     /** The replicas of a node that has long been down move to others by themselves. Until then they stay. */
     HEALING(5),
 
+    /** A leader logs when its verdicts' ids last had one. Until then each replica asks the old histories as it applies them. */
+    LULLS(5),
+
     /** Traffic goes round a bad link, through a third node. Until then it waits for the link. */
     DETOURS(5),
 

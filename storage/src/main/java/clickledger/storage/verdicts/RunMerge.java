@@ -37,8 +37,8 @@ record RunMerge(List<VerdictRun> inputs) {
         return inputs.stream().anyMatch(run -> run.info().isRebuilt()) ? span().rebuiltFileName() : span().fileName();
     }
 
-    VerdictRun write(FileStore files, Hasher64 hasher) {
-        return new VerdictRun(files, write(files, fileName(), span(), hasher));
+    RunInfo write(FileStore files, Hasher64 hasher) {
+        return write(files, fileName(), span(), hasher);
     }
 
     RunInfo write(FileStore files, String name, RunInfo.Span span, Hasher64 hasher) {
@@ -48,7 +48,7 @@ record RunMerge(List<VerdictRun> inputs) {
     }
 
     private long items() {
-        return inputs.stream().mapToLong(run -> run.info().items()).sum();
+        return VerdictRun.itemsOf(inputs);
     }
 
     /** A run's scan, on its item. Of equal ids, that of the newest run comes first. */

@@ -1,6 +1,7 @@
 package clickledger.storage.verdicts;
 
 import clickledger.blocks.ClickIds;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -23,12 +24,13 @@ import java.util.List;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Verdict histories as immutable runs sorted by a keyed hash. Puts gather in a generation on the heap, which a
- * checkpoint turns into a run. A read asks the generations and then the runs, newest first.
+ * checkpoint turns into a run. A read asks the generations and then the runs, newest first. A {@link RunIndex} spares it most of the large ones.
  */
 public final class RunVerdictStore implements VerdictStore {
     @Format("verdicts.checkpoint")
@@ -38,14 +40,18 @@ public final class RunVerdictStore implements VerdictStore {
 
     /** Its stores give each value that they read from a run to {@code migrate} first. */
     public static Factory factory(UnaryOperator<byte[]> migrate) {
-        return new Migrating(migrate);
+        return new Migrating(migrate, StoreShape.REAL);
     }
 
-    private record Migrating(UnaryOperator<byte[]> migrate) implements Factory {
+    public static Factory factory(StoreShape shape) {
+        return new Migrating(UnaryOperator.identity(), shape);
+    }
+
+    private record Migrating(UnaryOperator<byte[]> migrate, StoreShape shape) implements Factory {
         @Override
         public VerdictStore open(ReplicaContext context, byte @Nullable [] state, long stampMs) {
             return new RunVerdictStore(
-                    context.files(), context.loop(), context.spec().hashKey(), state, stampMs, migrate);
+                    context.files(), context.loop(), context.spec().hashKey(), state, stampMs, migrate, shape);
         }
 
         @Override
@@ -79,6 +85,7 @@ public final class RunVerdictStore implements VerdictStore {
     private final Loop loop;
     private final Hasher64 hasher;
     private final UnaryOperator<byte[]> migrate;
+    private final StoreShape shape;
     private final WaitingIds waiting = new WaitingIds();
     private final int[] fingerprints = new int[AttemptColumns.CAPACITY];
 
@@ -88,55 +95,85 @@ public final class RunVerdictStore implements VerdictStore {
     /** Oldest first. */
     private final List<VerdictRun> runs = new ArrayList<>();
 
+    private final RunIndex index;
     private @Nullable RunMerge merging;
 
     RunVerdictStore(FileStore files, Loop loop, long hashKey, byte @Nullable [] stored, long stampMs) {
-        this(files, loop, hashKey, stored, stampMs, UnaryOperator.identity());
+        this(files, loop, hashKey, stored, stampMs, UnaryOperator.identity(), StoreShape.REAL);
     }
 
-    private RunVerdictStore(
+    RunVerdictStore(
             FileStore files,
             Loop loop,
             long hashKey,
             byte @Nullable [] stored,
             long stampMs,
-            UnaryOperator<byte[]> migrate) {
+            UnaryOperator<byte[]> migrate,
+            StoreShape shape) {
         this.migrate = migrate;
+        this.shape = shape;
         this.files = files;
         this.loop = loop;
         hasher = Hashing.komihash5_0(hashKey);
         State state = stored == null ? new State(0, List.of()) : Wire.unpack(stored, State.class);
         generations.add(new Generation(state.nextGeneration(), hasher));
         for (RunInfo info : state.runs()) {
-            runs.add(new VerdictRun(files, info));
+            runs.add(open(info));
             if (stampMs - info.span().newestMs() <= ClickRules.VOID_WAIT_MS) {
                 runs.getLast().addWaitingTo(waiting);
             }
         }
+        index = new RunIndex(files, loop, hasher, shape, runs);
+        index.follow(runs);
     }
 
     @Override
-    public byte @Nullable [] get(String clickId) {
-        return get(clickId, generations, runs);
+    public byte @Nullable [] get(String clickId, Lull lull) {
+        return get(clickId, lull, generations, index.current());
     }
 
     @Override
     public boolean mayBePutSince(String clickId, long stampMs) {
-        int first = 0;
-        while (first < runs.size() && runs.get(first).info().span().newestMs() < stampMs) {
-            first++;
-        }
-        return get(clickId, generations, runs.subList(first, runs.size())) != null;
+        return get(clickId, new Lull(Lull.EVER, stampMs)) != null;
     }
 
     @Override
     public Reader reader() {
         List<Generation> heldGenerations = List.copyOf(generations);
-        List<VerdictRun> heldRuns = List.copyOf(runs);
-        return clickId -> get(clickId, heldGenerations, heldRuns);
+        IndexedRuns heldRuns = index.current();
+        return clickId -> get(clickId, Lull.NONE, heldGenerations, heldRuns);
     }
 
-    private byte @Nullable [] get(String clickId, SequencedCollection<Generation> generations, List<VerdictRun> runs) {
+    @Override
+    public @Nullable Function<String, Lull> lulls(long stampMs) {
+        int count = runs.size();
+        while (count > 0 && !runs.get(count - 1).isLarge()) {
+            count--;
+        }
+        if (count == 0) {
+            return null;
+        }
+        Generation next = generations.getFirst();
+        long beforeMs = count < runs.size()
+                ? runs.get(count).info().span().oldestMs()
+                : next.bytes() > 0 ? next.span().oldestMs() : stampMs;
+        return lullsIn(index.current(), count, beforeMs);
+    }
+
+    /** The first so many runs have all that was put before that stamp. */
+    private Function<String, Lull> lullsIn(IndexedRuns held, int count, long beforeMs) {
+        Lull never = new Lull(Lull.EVER, beforeMs);
+        return clickId -> {
+            byte[] packedId = ClickIds.pack(clickId);
+            IndexedRuns.Found found = held.find(hasher.hashBytesToLong(packedId), packedId, count, Lull.NONE);
+            return found == null
+                    ? never
+                    : new Lull(Math.min(found.run().info().span().newestMs(), beforeMs), beforeMs);
+        };
+    }
+
+    private byte @Nullable [] get(
+            String clickId, Lull lull, SequencedCollection<Generation> generations, IndexedRuns held) {
         byte[] packedId = ClickIds.pack(clickId);
         long hash = hasher.hashBytesToLong(packedId);
         for (Generation generation : generations.reversed()) {
@@ -145,13 +182,8 @@ public final class RunVerdictStore implements VerdictStore {
                 return value;
             }
         }
-        for (int i = runs.size() - 1; i >= 0; i--) {
-            byte[] value = runs.get(i).get(hash, packedId);
-            if (value != null) {
-                return migrate.apply(value);
-            }
-        }
-        return null;
+        IndexedRuns.Found found = held.find(hash, packedId, held.runs().size(), lull);
+        return found == null ? null : migrate.apply(found.value());
     }
 
     @Override
@@ -215,6 +247,7 @@ public final class RunVerdictStore implements VerdictStore {
         if (frozen.number() < nextGeneration) {
             return loop.background(() -> write(frozen)).thenCompose(run -> {
                 runs.add(run);
+                index.follow(runs);
                 generations.removeFirst();
                 return flush(nextGeneration, stampMs);
             });
@@ -222,6 +255,7 @@ public final class RunVerdictStore implements VerdictStore {
         if (merging == null) {
             runs.removeIf(run -> stampMs - run.info().span().newestMs() > RETENTION_MS);
         }
+        index.follow(runs);
         List<RunInfo> infos = runs.stream().map(VerdictRun::info).toList();
         merge();
         return CompletableFuture.completedFuture(new Flushed(
@@ -234,6 +268,7 @@ public final class RunVerdictStore implements VerdictStore {
         Set<String> kept = new HashSet<>();
         checkpointFiles.forEach(file -> kept.add(file.name()));
         runs.forEach(run -> kept.add(run.info().file().name()));
+        index.neededNames().forEach(kept::add);
         if (merging != null) {
             kept.add(merging.fileName());
         }
@@ -254,8 +289,11 @@ public final class RunVerdictStore implements VerdictStore {
 
     private VerdictRun write(Generation frozen) {
         List<Item> items = frozen.sorted();
-        return new VerdictRun(
-                files, VerdictRunWriter.write(files, frozen.fileName(), frozen.span(), items, items.size()));
+        return open(VerdictRunWriter.write(files, frozen.fileName(), frozen.span(), items, items.size()));
+    }
+
+    private VerdictRun open(RunInfo info) {
+        return new VerdictRun(files, info, shape.maxHeldDirectoryBytes());
     }
 
     private void merge() {
@@ -264,10 +302,11 @@ public final class RunVerdictStore implements VerdictStore {
             return;
         }
         merging = merge;
-        loop.orStop(loop.background(() -> merge.write(files, hasher)).thenAccept(merged -> {
+        loop.orStop(loop.background(() -> open(merge.write(files, hasher))).thenAccept(merged -> {
             int at = runs.indexOf(merge.inputs().getFirst());
             runs.removeAll(merge.inputs());
             runs.add(at, merged);
+            index.follow(runs);
             merging = null;
             merge();
         }));

@@ -5,27 +5,24 @@ import clickledger.blocks.ClickIds;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;
+import clickledger.core.io.Wire;
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one immutable run. Safe for any thread. */
 final class VerdictRun {
-    /** A larger directory stays in the file, so that memory doesn't grow with two months of verdicts. */
-    private static final int MAX_HELD_DIRECTORY_BYTES = 4 << 20;
-
     private static final int BUCKETS_PER_SCAN_READ = 64;
     private static final int WAITING_PER_READ = 4096;
 
     private final RunInfo info;
     private final CheckedFile file;
     private final @Nullable ByteBuffer heldDirectory;
-
-    VerdictRun(FileStore files, RunInfo info) {
-        this(files, info, MAX_HELD_DIRECTORY_BYTES);
-    }
+    private final long identity;
 
     VerdictRun(FileStore files, RunInfo info, int maxHeldDirectoryBytes) {
         this.info = info;
@@ -33,10 +30,25 @@ final class VerdictRun {
         FormatVersion.require(info.file().name(), file.read(0, 1)[0], VerdictRunWriter.VERSION);
         int bytes = Buckets.directoryBytes(info.buckets());
         heldDirectory = bytes > maxHeldDirectoryBytes ? null : ByteBuffer.wrap(file.read(info.directoryAt(), bytes));
+        identity = Hashing.komihash5_0().hashBytesToLong(Wire.pack(info));
+    }
+
+    static long itemsOf(List<VerdictRun> runs) {
+        return runs.stream().mapToLong(run -> run.info.items()).sum();
     }
 
     RunInfo info() {
         return info;
+    }
+
+    /** A digest of all that a checkpoint says of it, its checksum included. */
+    long identity() {
+        return identity;
+    }
+
+    /** Whether even an absent id costs a read. */
+    boolean isLarge() {
+        return heldDirectory == null;
     }
 
     byte @Nullable [] get(long hash, byte[] packedId) {
@@ -75,14 +87,20 @@ final class VerdictRun {
 
     /** All items, in order. */
     Iterator<Item> scan(Hasher64 hasher) {
+        return scan(hasher, 0, -1);
+    }
+
+    /** Those with the unsigned hashes from the first through the last, and some of their neighbours. */
+    Iterator<Item> scan(Hasher64 hasher, long firstHash, long lastHash) {
+        int endBucket = Buckets.of(lastHash, info.buckets()) + 1;
         return new Iterator<>() {
             private ByteReader items = new ByteReader(new byte[0]);
-            private int nextBucket;
+            private int nextBucket = Buckets.of(firstHash, info.buckets());
 
             @Override
             public boolean hasNext() {
-                while (!items.hasMore() && nextBucket < info.buckets()) {
-                    int count = Math.min(BUCKETS_PER_SCAN_READ, info.buckets() - nextBucket);
+                while (!items.hasMore() && nextBucket < endBucket) {
+                    int count = Math.min(BUCKETS_PER_SCAN_READ, endBucket - nextBucket);
                     ByteBuffer slots = readSlots(nextBucket, count);
                     items = readItems(slots.getLong(0), slots.getLong(count * Buckets.SLOT_BYTES));
                     nextBucket += count;

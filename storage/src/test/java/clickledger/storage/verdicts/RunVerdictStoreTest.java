@@ -11,11 +11,9 @@ import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.io.CheckedFile;
 import clickledger.core.io.DamagedFileException;
-import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.StateDigest;
-import clickledger.testkit.KnownIssue;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -25,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,34 +30,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RunVerdictStoreTest {
     private static final long KEY = 42;
-
-    private record Counting(FileStore files, AtomicInteger reads) implements FileStore {
-        @Override
-        public void read(String name, long position, byte[] into, int offset, int length) {
-            reads.incrementAndGet();
-            files.read(name, position, into, offset, length);
-        }
-
-        @Override
-        public Sink create(String name) {
-            return files.create(name);
-        }
-
-        @Override
-        public List<String> list() {
-            return files.list();
-        }
-
-        @Override
-        public boolean exists(String name) {
-            return files.exists(name);
-        }
-
-        @Override
-        public void delete(String name) {
-            files.delete(name);
-        }
-    }
 
     private final MemoryFileStore files = new MemoryFileStore();
     private ManualLoop loop = new ManualLoop();
@@ -240,14 +209,14 @@ class RunVerdictStoreTest {
 
     /** Two days of a real shard in which 15% of the clicks are voided. The runs are sized for that, and left empty. */
     @Test
-    @KnownIssue(failsWith = "the reads for a new id")
     void anIdWithNoVerdictCostsFewReadsHoweverManyOthersHaveOne() {
         List<RunInfo> runs = IntStream.range(0, 16)
                 .mapToObj(run -> new RunInfo.Span(run, run, nowMs, nowMs))
                 .map(span -> VerdictRunWriter.write(files, span.fileName(), span, List.of(), 2_200_000))
                 .toList();
-        Counting counted = new Counting(files, new AtomicInteger());
+        CountingStore counted = new CountingStore(files);
         store = new RunVerdictStore(counted, loop, KEY, Wire.pack(new RunVerdictStore.State(16, runs)), nowMs);
+        loop.run(0);
         counted.reads().set(0);
 
         assertThat(store.get("new")).isNull();
@@ -268,7 +237,7 @@ class RunVerdictStoreTest {
         try (CheckedFile.Writer out = new CheckedFile.Writer(files, "histories-0-0.run")) {
             out.write(VerdictRunWriter.VERSION + 1);
             RunInfo info = new RunInfo(out.finish(), new RunInfo.Span(0, 0, nowMs, nowMs), 0, 1, 1, 0);
-            assertThatThrownBy(() -> new VerdictRun(files, info))
+            assertThatThrownBy(() -> new VerdictRun(files, info, 0))
                     .hasMessageContaining("has format 2, and this release reads 1");
         }
     }

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +72,22 @@ public interface VerdictStore {
         byte @Nullable [] get(String clickId);
     }
 
-    byte @Nullable [] get(String clickId);
+    default byte @Nullable [] get(String clickId) {
+        return get(clickId, Lull.NONE);
+    }
+
+    byte @Nullable [] get(String clickId, Lull lull);
 
     Reader reader();
+
+    /**
+     * Finds on any thread the lull that spares an id the old files. All have one end. Null while the store is so small that an absent id
+     * costs no read.
+     *
+     * @param stampMs nothing will be put with an earlier one
+     */
+    @Nullable
+    Function<String, Lull> lulls(long stampMs);
 
     /**
      * Replaces the id's value.

@@ -60,7 +60,16 @@ public final class Verdicts {
         }
 
         public Rehearsal of(String clickId) {
-            return new Rehearsal(clickId, stampMs);
+            return of(clickId, Lull.NONE);
+        }
+
+        public Rehearsal of(String clickId, Lull lull) {
+            return new Rehearsal(clickId, lull, stampMs);
+        }
+
+        /** See {@link VerdictStore#lulls}. */
+        public @Nullable Function<String, Lull> lulls() {
+            return store.lulls(stampMs);
         }
 
         /** For {@link Verdicts#noteMisses}, if a history with this stamp is lost. It is empty if that was noted since. */
@@ -72,13 +81,15 @@ public final class Verdicts {
     /** A copy of one click id's history, on which verdicts can be tried out. It is read when it is first needed. */
     public final class Rehearsal {
         private final String clickId;
+        private final Lull lull;
         private final long stampMs;
         private @Nullable VerdictHistory copy;
         private long waitingVoids;
         private final Set<String> misses = new LinkedHashSet<>();
 
-        private Rehearsal(String clickId, long stampMs) {
+        private Rehearsal(String clickId, Lull lull, long stampMs) {
             this.clickId = clickId;
+            this.lull = lull;
             this.stampMs = stampMs;
         }
 
@@ -156,7 +167,7 @@ public final class Verdicts {
 
         private VerdictHistory history() {
             if (copy == null) {
-                VerdictHistory loaded = load(clickId, stampMs);
+                VerdictHistory loaded = load(clickId, lull, stampMs);
                 copy = loaded;
                 for (VerdictKey key : loaded.keys.values()) {
                     waitingVoids += loaded.waitsHere(key, stampMs) ? 1 : 0;
@@ -181,6 +192,11 @@ public final class Verdicts {
     /** For the log entry that is about to be applied. */
     public void follow(Upkeep ofEntry) {
         upkeep = ofEntry;
+    }
+
+    /** Reads the history for the {@link #add} that comes next, with the reads that the lull leaves. */
+    public void recall(String clickId, Lull lull, long stampMs) {
+        open(clickId, lull, stampMs);
     }
 
     /** Applies a verdict by the rules of its own version. Call {@link #commit} before the stamp moves. */
@@ -406,10 +422,14 @@ public final class Verdicts {
     }
 
     private Open open(String clickId, long stampMs) {
+        return open(clickId, Lull.NONE, stampMs);
+    }
+
+    private Open open(String clickId, Lull lull, long stampMs) {
         if (open.size() > MAX_OPEN_HISTORIES) {
             closeOldest(stampMs);
         }
-        return open.computeIfAbsent(clickId, _ -> new Open(load(clickId, stampMs)));
+        return open.computeIfAbsent(clickId, _ -> new Open(load(clickId, lull, stampMs)));
     }
 
     private void closeOldest(long stampMs) {
@@ -429,7 +449,11 @@ public final class Verdicts {
     }
 
     private VerdictHistory load(String name, long stampMs) {
-        return HistoryCodec.decode(store.get(name), stampMs);
+        return load(name, Lull.NONE, stampMs);
+    }
+
+    private VerdictHistory load(String name, Lull lull, long stampMs) {
+        return HistoryCodec.decode(store.get(name, lull), stampMs);
     }
 
     private void put(String name, VerdictHistory history, long stampMs, long waitedSinceMs, long waitingSinceMs) {
