@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """quiet.py STEP...: from a checkout's root, takes three new nodes through sweeps and overloads. Each step prints a line.
 
-Steps: sweep; top; over:MODE (MODE is for pace-switches.patch, and n sends no voids); after (80% of the top rate, at once); peak.
+Steps: sweep; top; over:MODE:SECONDS (MODE is for pace-switches.patch; n sends no voids, and r uses the routing client); after (80% of the top rate, at once); peak.
 Senders are killed as their step ends, except in `after`, `peak` and `exact:MODE`, an overload that is sent to its end. Those check their totals.
-CORES, GENERATOR, DATA, PORT and SCALE place and size it. For every 2 s of an overload it prints, in 100,000s and 1,000s,
-clicks/voids/refused requests of clicks/cores/the generator's cores.
+CORES, GENERATOR, DATA, PORT and SCALE place and size it. For every eighth of an overload it prints, in 100,000s and 1,000s,
+clicks/voids/refused requests of clicks/cores/the generator's cores/voids that wait.
 """
 import collections, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time, urllib.request
 
@@ -61,7 +61,8 @@ def sample(run):
     page = "".join(opener.open(f"http://127.0.0.1:{PORT + i}/metrics", timeout=10).read().decode() for i in range(3))
     total = lambda name: sum(float(v) for v in re.findall(rf"^clickledger_{name} (\S+)", page, re.M))
     return [time.time(), total('gateway_attempts_total{result="(?:accepted|duplicate)"}') / 1e5, total('gateway_verdicts_total{result="(?:accepted|duplicate|pending)"}') / 1e3,
-            total('http_request_duration_seconds_count{code="429"[^ ]*clicks"}') / 1e3, sum(map(cpu, pids)), cpu(run.pid)]
+            total('http_request_duration_seconds_count{code="429"[^ ]*clicks"}') / 1e3, sum(map(cpu, pids)), cpu(run.pid),
+            total('gateway_verdicts_total{result="pending"}') / 1e3]
 
 
 def bench(rate, warm, seconds, *more):
@@ -77,8 +78,9 @@ def watch(name, rate, warm, seconds, *more, kill=True):
         time.sleep(0.2)
     time.sleep(warm + 1)
     samples, before = [sample(run)], threads()
-    for _ in range((seconds - 1) // 2):
-        time.sleep(2)
+    every = max(2, seconds // 8)
+    for _ in range((seconds - 1) // every):
+        time.sleep(every)
         samples.append(sample(run))
     used = used_since(before)
     rates = lambda a, b: [(y - x) / (b[0] - a[0]) for x, y in zip(a[1:], b[1:])]
@@ -101,25 +103,25 @@ def result(run):
 
 pids = []
 try:
-    subprocess.run(["taskset", "-c", CORES, "./clickledger", "local", "up", "--dir", folder + "/c", "--port", str(PORT), "--set", "memory.heap=" + env("HEAP", "4g")], stdout=subprocess.DEVNULL)
+    subprocess.run(["taskset", "-c", CORES, "./clickledger", "local", "up", "--dir", folder + "/c", "--port", str(PORT), "--set", "memory.ids=" + env("IDS", "4g"), "--set", "memory.heap=" + env("HEAP", "4g")], stdout=subprocess.DEVNULL)
     pids = [int(read(f).split()[0]) for f in glob.glob(folder + "/c/node-*/pid")]
     send("", "clicks", count=15 * VOIDS)
     warm = bench(2e6 * SCALE, 12, 20, "--voided", "0.02")
     time.sleep(19)
     warm.kill()
     top = 3e6 * SCALE
-    for step, _, mode in (step.partition(":") for step in sys.argv[1:]):
+    for step, mode, seconds, *_ in ((step + "::").split(":") for step in sys.argv[1:]):
         open(folder + "/mode", "w").write(mode if mode.isdigit() else "3")
         if step == "sweep":
             sweep()
         elif step == "top":
             top = watch("top", 3.8e6 * SCALE, 2, 9, "--buffer", "64")
         elif step in ("over", "exact"):
-            watch(step + mode, 3 * top, 2, 15, "--buffer", str(int(700 * SCALE)), *["--voided", "0"] * (mode == "n"), kill=step == "over")
+            watch(step + mode, 3 * top, 2, int(seconds or 15), "--buffer", str(int(700 * SCALE)), *["--voided", "0"] * (mode == "n"), *["--routing"] * (mode == "r"), kill=step == "over")
         elif step == "after":
-            print("after", result(bench(0.8 * top, 2, 13)), flush=True)
+            print("after", result(bench(0.8 * top, 2, 18)), flush=True)
         elif step == "peak":
-            print("peak", result(bench(250_000 * SCALE, 6, 10, "--voided", "0.15", "--request-size", "5", "--ids", "long")), flush=True)
+            print("peak", result(bench(250_000 * SCALE, 25, 40, "--voided", "0.15", "--request-size", "5", "--ids", "long")), flush=True)
 finally:
     for pid in pids:
         os.kill(pid, 9)
