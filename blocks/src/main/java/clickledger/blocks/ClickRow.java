@@ -12,6 +12,8 @@ public final class ClickRow {
     /** About what a click's JSON takes besides its id and its source. */
     public static final int OTHER_JSON_BYTES = 100;
 
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
     /** Holds the id's text and the source's UTF-8. */
     public byte[] texts = {};
 
@@ -29,6 +31,25 @@ public final class ClickRow {
 
     /** The bytes of its code, the first lowest. */
     public int currency;
+
+    /** Set by a reader that has found all of a block's ids and sources {@link #isPrintable printable}, which is cheaper than asking for each. */
+    public boolean isKnownPrintable;
+
+    /** Whether the text has only printable ASCII. */
+    public static boolean isPrintable(byte[] text, int offset, int length) {
+        long strange = 0;
+        int end = offset + length;
+        int at = offset;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = (long) AttemptBlock.WORDS.get(text, at);
+            strange |= word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE);
+        }
+        for (; at < end; at++) {
+            int next = text[at] & 0xFF;
+            strange |= next | (next - ' ') | (next + 1);
+        }
+        return (strange & (EACH_BYTE << 7)) == 0;
+    }
 
     /** As {@link #currency} has it. The code is three ASCII characters. */
     public static int currencyOf(String code) {

@@ -206,8 +206,9 @@ public final class PackedBody {
             texts.truncate(0);
             block.readSources(0, rows, texts, sourceLengths);
             int idStart = texts.size();
-            readIds(rows);
+            int textsEnd = readIds(rows);
             row.texts = texts.array();
+            row.isKnownPrintable = ClickRow.isPrintable(row.texts, 0, textsEnd);
             row.currency = currency;
             for (int i = 0, sourceStart = 0; i < rows; i++) {
                 row.idStart = idStart;
@@ -229,8 +230,8 @@ public final class PackedBody {
             return true;
         }
 
-        /** Every id becomes text, so it can't matter how a sender has packed a UUID. */
-        private void readIds(int rows) {
+        /** Every id becomes text, so it can't matter how a sender has packed a UUID. Tells where the last one ends. */
+        private int readIds(int rows) {
             block.readIdStarts(0, rows, idStarts, 0);
             int at = texts.extend(block.end() - idStarts[0] + rows * ClickIds.UUID_LENGTH);
             byte[] text = texts.array();
@@ -238,6 +239,7 @@ public final class PackedBody {
                 idLengths[i] = ClickIds.unpack(bytes, idStarts[i], text, at);
                 at += idLengths[i];
             }
+            return at;
         }
     }
 }

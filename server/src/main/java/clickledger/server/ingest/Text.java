@@ -1,18 +1,14 @@
 package clickledger.server.ingest;
 
+import clickledger.blocks.ClickRow;
 import clickledger.core.model.AttemptRows;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /** A field's text as UTF-8. It lies in the body where it can, since a copy costs as much as finding it does. */
 final class Text {
     private static final byte[] EMPTY = {};
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private byte[] own = EMPTY;
     private byte[] array = EMPTY;
@@ -43,20 +39,8 @@ final class Text {
         return own;
     }
 
-    /** Whether it has only printable ASCII. */
     boolean isPrintable() {
-        long strange = 0;
-        int end = offset + length;
-        int at = offset;
-        for (; at <= end - Long.BYTES; at += Long.BYTES) {
-            long word = (long) WORDS.get(array, at);
-            strange |= word | (word - ' ' * EACH_BYTE) | (word + EACH_BYTE);
-        }
-        for (; at < end; at++) {
-            int next = array[at] & 0xFF;
-            strange |= next | (next - ' ') | (next + 1);
-        }
-        return (strange & (EACH_BYTE << 7)) == 0;
+        return ClickRow.isPrintable(array, offset, length);
     }
 
     boolean isUtf8() {
