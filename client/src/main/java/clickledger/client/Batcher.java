@@ -74,7 +74,7 @@ final class Batcher {
             Function<Batch, CompletableFuture<BatchResult>> deliver) {
         this.nodes = nodes;
         this.buffer = buffer;
-        open = new OpenBatches<>(nodes::routes, kind, options.batchItems, options.linger.toNanos());
+        open = new OpenBatches<>(nodes::routes, kind, options.batchItems().applyAsInt(kind), options.linger.toNanos());
         strictOrder = options.strictOrder;
         this.deliver = deliver;
     }

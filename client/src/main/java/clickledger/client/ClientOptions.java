@@ -6,11 +6,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a client that has not been opened yet. Start with {@link ClickLedgerClient#to}. */
 public final class ClientOptions {
     public static final int DEFAULT_BATCH_ITEMS = 500;
+
+    /** A request costs a node as much as checking 400 packed clicks does. */
+    private static final int DEFAULT_BATCH_CLICKS = 2000;
+
     public static final Duration DEFAULT_LINGER = Duration.ofMillis(5);
 
     /** Anything longer means "never", and would overflow as nanoseconds. */
@@ -24,7 +29,8 @@ public final class ClientOptions {
     @Nullable
     Path caFile;
 
-    int batchItems = DEFAULT_BATCH_ITEMS;
+    private int batchItems = DEFAULT_BATCH_ITEMS;
+    private int batchClicks = DEFAULT_BATCH_CLICKS;
     Duration linger = DEFAULT_LINGER;
     int bufferBytes = 64 << 20;
     int minConnections = 0;
@@ -66,8 +72,16 @@ public final class ClientOptions {
     public ClientOptions batching(int items, Duration linger) {
         require(items >= 1 && items <= Batch.MAX_ITEMS, "a batch holds 1 to " + Batch.MAX_ITEMS + " items");
         this.batchItems = items;
+        this.batchClicks = items;
         this.linger = checked(linger);
         return this;
+    }
+
+    /** Later changes of the options don't affect it. */
+    ToIntFunction<Batch.Kind> batchItems() {
+        int clicks = batchClicks;
+        int others = batchItems;
+        return kind -> kind == Batch.Kind.CLICKS ? clicks : others;
     }
 
     /** Writes block while this many bytes are unconfirmed, counted as JSON. */

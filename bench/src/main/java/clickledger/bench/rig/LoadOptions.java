@@ -124,7 +124,7 @@ final class LoadOptions {
     @Option(
             names = "--request-size",
             paramLabel = "N",
-            description = "Attempts in a request (100; with --routing, at most 500).")
+            description = "Attempts in a request (100; with --routing, as the Java client batches).")
     @Nullable
     Integer requestSize;
 
@@ -345,10 +345,11 @@ final class LoadOptions {
         // A manual clock is closed loop, and this buffer is its window: up to 200 requests of about 200 bytes a click.
         int widestBytes = Math.clamp(cluster.urls().size() * 3L, 16, 256) << 20;
         int bufferBytes = manualClock ? Math.clamp(200L * 200 * requestSize(), 1 << 20, widestBytes) : bufferMib << 20;
-        return cluster.client()
-                .routing(routing)
-                .batching(requestSize(), ClientOptions.DEFAULT_LINGER)
-                .ioThreads(ioThreads(manualClock))
+        ClientOptions client = cluster.client().routing(routing);
+        if (requestSize != null || !routing) {
+            client.batching(requestSize(), ClientOptions.DEFAULT_LINGER);
+        }
+        return client.ioThreads(ioThreads(manualClock))
                 .connections(connections == null ? 0 : connections, maxConnections)
                 .bufferBytes(bufferBytes)
                 .writeTimeout(WRITE_TIMEOUT);

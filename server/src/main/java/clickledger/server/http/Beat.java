@@ -38,6 +38,7 @@ final class Beat implements AutoCloseable {
     private double surplusWrites;
     private long countedNs = System.nanoTime();
     private final BeatLength length = new BeatLength(System.nanoTime());
+    private final WaitingSenders senders = new WaitingSenders();
     private int loopsReading;
 
     /** One loop's part in the rounds. Its methods are for that loop, unless they say otherwise. */
@@ -114,7 +115,9 @@ final class Beat implements AutoCloseable {
 
     /** Skips a beat that is very near, since a round so short would be empty under any load. */
     private synchronized long untilBeatNs() {
-        long periodNs = TimeUnit.MILLISECONDS.toNanos(length.ms(tempo));
+        // Between regions the distance has used up the time that a sender can spare.
+        boolean hurries = tempo.longestWayMs() > 0 || senders.needShortBeat();
+        long periodNs = TimeUnit.MILLISECONDS.toNanos(hurries ? length.ms(tempo) : tempo.longBeatMs());
         long leftNs = periodNs - ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % periodNs;
         return leftNs < periodNs / 4 ? leftNs + periodNs : leftNs;
     }
@@ -134,6 +137,7 @@ final class Beat implements AutoCloseable {
 
     private synchronized boolean isLastToRead(Share share) {
         surplusWrites += share.writes;
+        senders.wrote(share.writes, System.currentTimeMillis());
         if (share.quickestNs != Long.MAX_VALUE) {
             length.stored(share.quickestNs, tempo, System.nanoTime());
         }
