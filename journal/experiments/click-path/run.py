@@ -97,7 +97,7 @@ try:
     place = ["--keep"] * (len(phases) > 1) + ["--cores", env("CORES", "0-9"), "--port", env("PORT", "7400"), "--tmp", folder, *["--jvm=" + s for s in jvm], *env("PLACE", "").split()]
     for phase in phases:
         bench(place, *phase.split())
-        place = ["--dir", glob.glob(folder + "/*/")[0], "--pids", ",".join(map(str, nodes()))]
+        place = ["--dir", *glob.glob(folder + "/*/")[:1], "--pids", ",".join(map(str, nodes()))]
 finally:
     for pid in nodes():
         os.kill(pid, 9)

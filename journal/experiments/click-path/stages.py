@@ -7,6 +7,7 @@ import collections, re, sys
 
 STAGES = [
     ("jit", r"^\[C[12] |CompileBroker"), ("gc", r"^\[(GC |G1 |VM )"),
+    ("recount", r"^\[recount|clickledger/recount/|libduckdb|duckdb"),
     ("wait", r"epoll_wait|_sys_futex|Unsafe_(Park|Unpark)|EventFD|ksys_write.*eventfd|sched_yield"),
     ("verdict", r"Verdict(?!s\.addAttempt|Store\.mayBe)|VoidLookups|EntryVoids|ReadAhead|/verdicts/Run(?!VerdictStore\.mayBe)|GapVoids|filedClick"),
     ("pqcheck", r"SegmentChecks|FileDigest|Java_com_github_luben_zstd_ZstdDecomp|HUF_decomp"),

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Tells from Linux's counters whether the cores that this process may use have been idle at all. For one thread at a time. */
-final class SpareTime {
+/** Tells from Linux's counters whether the cores that this process may use have been idle for a share of the time. For one thread at a time. */
+public final class SpareTime {
     /** A burst of background work fills every gap for a second or so, and must not count as saturation. */
     private static final int READINGS = 2;
 
@@ -21,16 +21,23 @@ final class SpareTime {
     private static final int IO_WAIT = 4;
 
     private final Path proc;
+    private final double leastIdleShare;
     private final ArrayDeque<Ticks> earlier = new ArrayDeque<>();
 
     private record Ticks(long idle, long all) {}
 
+    /** Enough is any time to speak of. */
     SpareTime(Path proc) {
+        this(proc, LEAST_IDLE_SHARE);
+    }
+
+    public SpareTime(Path proc, double leastIdleShare) {
         this.proc = proc;
+        this.leastIdleShare = leastIdleShare;
     }
 
     /** Since the last call but one. False until that is known, and if the counters can't be read. */
-    boolean isEnough() {
+    public boolean isEnough() {
         Ticks now;
         try {
             now = read();
@@ -39,7 +46,7 @@ final class SpareTime {
         }
         earlier.add(now);
         Ticks then = earlier.size() > READINGS ? earlier.remove() : now;
-        return now.idle - then.idle > LEAST_IDLE_SHARE * (now.all - then.all);
+        return now.idle - then.idle > leastIdleShare * (now.all - then.all);
     }
 
     private Ticks read() throws IOException {

@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Decides when a quick recount takes its next slice. Large slices cost less, and small ones leave less for the cut. So it waits for a
- * full one, or until the stamps that wait span as much time as is left. Safe for any thread.
+ * full one, or until the stamps that wait span as much time as is left. While the cores are busy a full one waits too, so that a peak of
+ * clicks need not share them with its own recount. Safe for any thread.
  */
 final class Following {
     /** @param isQuick or else it has had to go on by the SQL alone */
@@ -37,6 +39,9 @@ final class Following {
     /** A slice by the SQL costs a third of the whole, so it takes two or three in all. */
     private static final int SQL_PATIENCE = 16;
 
+    /** On busy cores it falls behind by at most this part of the time that is left, so it needs only that much more speed than the clicks have. */
+    private static final int BUSY_PATIENCE = 8;
+
     private static final long MANIFEST_TIMEOUT_S = 60;
 
     /** The next try begins from nothing, and a damaged file takes time to repair. */
@@ -45,6 +50,7 @@ final class Following {
     private final BillingCalendar calendar;
     private final LocalArchives archives;
     private final long rowsASlice;
+    private final BooleanSupplier coresAreQuiet;
     private final Function<Prepare, CompletableFuture<Reached>> slice;
     private final Map<ShardId, Reached> reached = new ConcurrentHashMap<>();
     private final Set<ShardId> busy = ConcurrentHashMap.newKeySet();
@@ -53,10 +59,12 @@ final class Following {
             BillingCalendar calendar,
             LocalArchives archives,
             long rowsASlice,
+            BooleanSupplier coresAreQuiet,
             Function<Prepare, CompletableFuture<Reached>> slice) {
         this.calendar = calendar;
         this.archives = archives;
         this.rowsASlice = rowsASlice;
+        this.coresAreQuiet = coresAreQuiet;
         this.slice = slice;
     }
 
@@ -111,8 +119,11 @@ final class Following {
         }
         long spanMs =
                 heldThroughMs - Math.max(from.throughMs(), waiting.getFirst().firstStampMs());
-        return from.isQuick()
-                ? rows >= rowsASlice || spanMs >= cutMs - heldThroughMs
-                : spanMs >= SQL_PATIENCE * (cutMs - heldThroughMs);
+        long leftMs = cutMs - heldThroughMs;
+        if (!from.isQuick()) {
+            return spanMs >= SQL_PATIENCE * leftMs;
+        }
+        return spanMs >= leftMs
+                || (rows >= rowsASlice && (coresAreQuiet.getAsBoolean() || BUSY_PATIENCE * spanMs >= leftMs));
     }
 }

@@ -115,7 +115,7 @@ public final class RecountService implements AutoCloseable {
         worker = new RecountThread("recount", MAX_QUEUED_TASKS, standstill);
         ahead = new RecountThread("recount-ahead", MAX_QUEUED_TASKS, standstill);
         following = new Following(
-                spec.calendar(), archives, Notes.Room.within(limits).rows(), this::advance);
+                spec.calendar(), archives, Notes.Room.within(limits).rows(), ahead::isQuiet, this::advance);
         notes = new NoteFolders(scratch);
         this.spec = spec;
         this.archives = archives;

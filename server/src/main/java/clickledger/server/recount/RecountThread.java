@@ -3,8 +3,10 @@ package clickledger.server.recount;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import clickledger.cluster.machine.NodeThreads;
+import clickledger.cluster.machine.SpareTime;
 import clickledger.core.replica.Refusal;
 import clickledger.recount.RecountProgress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,9 @@ final class RecountThread implements AutoCloseable {
     /** Less than this within the patience is no headway. It is about 200 MB hashed, 300 pages read or 300,000 rows: a moment's work. */
     private static final long LEAST_WORK = 3000;
 
+    /** A recount takes up to half of the cores. */
+    private static final double QUIET_IDLE_SHARE = 0.5;
+
     private final Duration patience;
     private final ThreadPoolExecutor worker;
 
@@ -37,6 +42,8 @@ final class RecountThread implements AutoCloseable {
     private volatile @Nullable RecountProgress headway;
 
     private final OtherWork otherWork = new OtherWork();
+    private final SpareTime spareTime = new SpareTime(Path.of("/proc"), QUIET_IDLE_SHARE);
+    private volatile boolean isQuiet;
     private final AtomicBoolean hasEndedATask = new AtomicBoolean();
     private volatile long movedNanos;
     private @Nullable RecountProgress lookedAt;
@@ -74,6 +81,11 @@ final class RecountThread implements AutoCloseable {
         return otherWork.spareOf(Runtime.getRuntime().availableProcessors());
     }
 
+    /** Whether the cores have had room for a recount in the last seconds, whoever used them. False where that can't be told. */
+    boolean isQuiet() {
+        return isQuiet;
+    }
+
     <T> CompletableFuture<T> submit(Supplier<T> work) {
         try {
             requireMoving();
@@ -108,6 +120,7 @@ final class RecountThread implements AutoCloseable {
     }
 
     private void look() {
+        isQuiet = spareTime.isEnough();
         RecountProgress busy = headway;
         otherWork.note(hasEndedATask.getAndSet(false) || busy != null);
         if (busy == null) {

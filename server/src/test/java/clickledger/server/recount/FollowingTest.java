@@ -28,10 +28,11 @@ class FollowingTest {
     private final List<ArchivedSegment> segments = new ArrayList<>();
     private final List<Integer> slicesAt = new ArrayList<>();
     private boolean isQuick = true;
+    private boolean coresAreQuiet = true;
     private CompletableFuture<Object> sliceEnds = CompletableFuture.completedFuture(Done.DONE);
 
-    private final Following following =
-            new Following(RecountServiceTest.spec(START_MS, 0).calendar(), new Listed(), 16_000_000, _ -> {
+    private final Following following = new Following(
+            RecountServiceTest.spec(START_MS, 0).calendar(), new Listed(), 16_000_000, () -> coresAreQuiet, _ -> {
                 slicesAt.add(segments.size());
                 return sliceEnds.thenApply(_ -> new Following.Reached(PERIOD, throughMs(), isQuick));
             });
@@ -41,6 +42,27 @@ class FollowingTest {
         land(SEGMENTS - 1, 1_000_000);
 
         assertThat(slicesAt).containsExactly(16, 32, 48, 64, 80, 96, 112, 128, 136, 140, 142, 143);
+    }
+
+    @Test
+    void leavesAPeakItsCoresUntilItEnds() {
+        land(112, 1_000_000);
+        slicesAt.clear();
+        coresAreQuiet = false;
+        land(3, 100_000_000);
+        assertThat(slicesAt).isEmpty();
+
+        coresAreQuiet = true;
+        land(1, 1_000_000);
+        assertThat(slicesAt).containsExactly(116);
+    }
+
+    @Test
+    void onCoresThatStayBusyItIsNeverBehindByMoreThanAnEighthOfWhatIsLeft() {
+        coresAreQuiet = false;
+        land(SEGMENTS - 1, 100_000_000);
+
+        assertThat(slicesAt).startsWith(16, 31, 44).endsWith(140, 141, 142, 143);
     }
 
     @Test
