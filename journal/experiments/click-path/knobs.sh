@@ -9,7 +9,7 @@ if [[ $1 == low ]]; then
   wait
   cat /tmp/low[123]
 else
-  old="3 2 7 --routing --request-size 500" new="3 2 7 --routing"
+  old="3 1 7 --routing --request-size 500" new="3 1 7 --routing"
   DATA=/dev/shm METHODS=900 $run high "2 30 5 --routing" "$old" "$new" "$old" "$new" "$old" "$new" "3.5 2 8 --routing profile" \
     "5.5 0 21 --routing knobs=10:1,20:1" "5.5 0 16 --routing knobs=0:1:recount"
 fi

@@ -52,6 +52,25 @@ class ClickLedgerClientTest {
     }
 
     @Test
+    void batchesOfClicksAreLargerThanOthersUnlessASizeIsGiven() throws IOException {
+        ClientOptions options = ClickLedgerClient.to(stoppedNode()).routing(false);
+        assertThat(itemsOfAFullBatch(options, Batch.Kind.CLICKS)).isEqualTo(2000);
+        assertThat(itemsOfAFullBatch(options, Batch.Kind.VERDICTS)).isEqualTo(500);
+        assertThat(itemsOfAFullBatch(options.batching(700, NEVER), Batch.Kind.CLICKS))
+                .isEqualTo(700);
+    }
+
+    private static int itemsOfAFullBatch(ClientOptions options, Batch.Kind kind) throws IOException {
+        try (ClickLedgerClient client = options.open()) {
+            OpenBatches<Integer> batches = client.openBatches(kind);
+            for (int i = 0; i < 3000; i++) {
+                var _ = batches.add(new byte[] {'{', '}'}, 0, 2, i, () -> 0);
+            }
+            return batches.takeClosed().getFirst().tags().size();
+        }
+    }
+
+    @Test
     void repeatsOnlyTheItemsToRetryAndKeepsEachOutcomeWithItsItem() throws IOException {
         Answer mixed = new Answer(503, """
                 {"accepted": 1,
