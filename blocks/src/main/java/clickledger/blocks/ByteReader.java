@@ -1,5 +1,6 @@
 package clickledger.blocks;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -54,6 +55,11 @@ public final class ByteReader {
                 return value;
             }
         }
+    }
+
+    public BigInteger readMoney() {
+        int length = readByte();
+        return length == 0 ? BigInteger.valueOf(readSigned()) : new BigInteger(readBytes(length));
     }
 
     public long readSigned() {

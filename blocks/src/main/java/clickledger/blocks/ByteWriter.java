@@ -2,6 +2,7 @@ package clickledger.blocks;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.BigInteger;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -73,6 +74,18 @@ public final class ByteWriter {
 
     public void writeSigned(long value) {
         writeUnsigned((value << 1) ^ (value >> 63));
+    }
+
+    /** The length in bytes and then those, or 0 and a sum that fits 64 bits. */
+    public void writeMoney(BigInteger money) {
+        if (money.bitLength() < Long.SIZE) {
+            writeByte(0);
+            writeSigned(money.longValue());
+        } else {
+            byte[] digits = money.toByteArray();
+            writeByte(digits.length);
+            write(digits, 0, digits.length);
+        }
     }
 
     public int size() {

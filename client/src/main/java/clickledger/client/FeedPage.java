@@ -1,9 +1,11 @@
 package clickledger.client;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.client.http.Response;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,5 +62,25 @@ record FeedPage<T>(
             throw ApiException.notFromANode(response, "a page of " + field);
         }
         return new FeedPage<>(rows, cursor, caughtUp ? Instant.parse(watermark) : null);
+    }
+
+    /** The same for a page of columns. */
+    static <T> FeedPage<T> readColumns(Response response, Function<ColumnPage, T> row, Consumer<String> onMore) {
+        ColumnPage page;
+        try {
+            page = new ColumnPage(response.body());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.notFromANode(response, "a whole page of columns");
+        }
+        String cursor = Objects.requireNonNull(page.nextCursor());
+        Long watermarkMs = page.watermarkMs();
+        if (watermarkMs == null) {
+            onMore.accept(cursor);
+        }
+        List<T> rows = new ArrayList<>(page.rows());
+        while (rows.size() < page.rows()) {
+            rows.add(row.apply(page));
+        }
+        return new FeedPage<>(rows, cursor, watermarkMs == null ? null : Instant.ofEpochMilli(watermarkMs));
     }
 }

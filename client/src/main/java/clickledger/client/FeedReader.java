@@ -6,31 +6,27 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import tools.jackson.core.JsonParser;
 
 /** Reads a list that has no end, and keeps its cursor. */
 final class FeedReader<T> {
     private final ClickLedgerClient client;
-    private final String query;
-    private final String field;
-    private final Function<JsonParser, T> row;
+    private final BiFunction<Response, Consumer<String>, FeedPage<T>> reader;
     private String cursor = "";
 
-    FeedReader(ClickLedgerClient client, String query, String field, Function<JsonParser, T> row) {
+    /** The reader tells its second argument the next cursor, as soon as it knows that another page follows. */
+    FeedReader(ClickLedgerClient client, BiFunction<Response, Consumer<String>, FeedPage<T>> reader) {
         this.client = client;
-        this.query = query;
-        this.field = field;
-        this.row = row;
+        this.reader = reader;
     }
 
-    Instant catchUp(Consumer<List<T>> onPage) {
-        Deque<CompletableFuture<Response>> asked = new ArrayDeque<>(List.of(ask(cursor)));
+    Instant catchUp(String query, Consumer<List<T>> onPage) {
+        Deque<CompletableFuture<Response>> asked = new ArrayDeque<>(List.of(ask(query, cursor)));
         while (true) {
             // The nodes make the next page while this one is read and used.
             FeedPage<T> page =
-                    FeedPage.read(ClickLedgerClient.join(asked.remove()), field, row, next -> asked.add(ask(next)));
+                    reader.apply(ClickLedgerClient.join(asked.remove()), next -> asked.add(ask(query, next)));
             onPage.accept(page.rows());
             cursor = page.nextCursor();
             if (page.watermark() != null) {
@@ -39,7 +35,7 @@ final class FeedReader<T> {
         }
     }
 
-    private CompletableFuture<Response> ask(String after) {
+    private CompletableFuture<Response> ask(String query, String after) {
         return client.call("GET", query + "&cursor=" + after, null, true);
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.client;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.client.http.Response;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -12,9 +14,11 @@ public final class SpendFollower {
     private static final long MISSING = Long.MIN_VALUE;
 
     private final FeedReader<AdSpend> feed;
+    private final LocalDate day;
 
     SpendFollower(ClickLedgerClient client, LocalDate day) {
-        feed = new FeedReader<>(client, "/v1/spend?limit=10000&day=" + day, "ads", SpendFollower::adOf);
+        feed = new FeedReader<>(client, SpendFollower::pageOf);
+        this.day = day;
     }
 
     /**
@@ -24,7 +28,24 @@ public final class SpendFollower {
      * @return the watermark: the totals now include everything that was received before it
      */
     public Instant catchUp(Consumer<List<AdSpend>> onPage) {
-        return feed.catchUp(onPage);
+        try {
+            return feed.catchUp("/v1/spend/columns?day=" + day, onPage);
+        } catch (ApiException e) {
+            if (e.status() != 404) {
+                throw e;
+            }
+            // A node before 0.5.0 has only JSON. Its cursors are the same.
+            return feed.catchUp("/v1/spend?limit=10000&day=" + day, onPage);
+        }
+    }
+
+    private static FeedPage<AdSpend> pageOf(Response answer, Consumer<String> onMore) {
+        return answer.mediaType().equals(ColumnPage.CONTENT_TYPE)
+                ? FeedPage.readColumns(
+                        answer,
+                        row -> new AdSpend(row.number(0), row.number(1), row.number(2), row.number(3), row.money(4)),
+                        onMore)
+                : FeedPage.read(answer, "ads", SpendFollower::adOf, onMore);
     }
 
     private static AdSpend adOf(JsonParser json) {

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +18,19 @@ class SpendFollowerTest {
     private static final LocalDate DAY = LocalDate.parse("2027-01-05");
     private static final String WATERMARK = "2027-01-05T12:00:00Z";
     private static final BigInteger COST = BigInteger.ONE.shiftLeft(70);
+
+    @Test
+    void aNodeWithoutColumnsIsAskedForJson() throws IOException {
+        try (StubNode node = new StubNode(
+                        request -> request.target().startsWith("/v1/spend?") ? page(2, true) : new Answer(404, "{}"));
+                ClickLedgerClient client = ClickLedgerClient.to(node.url()).open()) {
+            List<AdSpend> ads = new ArrayList<>();
+
+            client.spend(DAY).catchUp(ads::addAll);
+
+            assertThat(ads).containsExactly(new AdSpend(17, 2, 3, 0, COST));
+        }
+    }
 
     /** Nodes before 0.5.0 write the rows first. */
     @ParameterizedTest

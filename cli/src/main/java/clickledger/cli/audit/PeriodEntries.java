@@ -1,5 +1,6 @@
 package clickledger.cli.audit;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.cli.api.Progress;
 import clickledger.cli.billing.ColumnPages;
 import clickledger.cli.billing.QueryString;
@@ -8,7 +9,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.recount.audit.ExportWriter;
 import clickledger.recount.audit.Table;
 import clickledger.server.billing.EntryColumns;
-import clickledger.server.http.ColumnPage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.LocalDate;

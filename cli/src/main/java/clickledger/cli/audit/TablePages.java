@@ -1,8 +1,8 @@
 package clickledger.cli.audit;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.cli.billing.ColumnPages;
 import clickledger.recount.audit.TablePage;
-import clickledger.server.http.ColumnPage;
 import java.math.BigInteger;
 import java.util.Iterator;
 import java.util.function.LongConsumer;

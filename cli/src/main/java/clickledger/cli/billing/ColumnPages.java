@@ -1,7 +1,7 @@
 package clickledger.cli.billing;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.client.ClickLedgerClient;
-import clickledger.server.http.ColumnPage;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CancellationException;

@@ -1,12 +1,12 @@
 package clickledger.cli.billing;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.billing.EntryColumns;
 import clickledger.server.billing.FeedCursor;
-import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;

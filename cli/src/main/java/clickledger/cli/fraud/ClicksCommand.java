@@ -2,6 +2,7 @@ package clickledger.cli.fraud;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
@@ -10,7 +11,6 @@ import clickledger.cli.billing.QueryString;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.fraud.RawClickColumns;
 import clickledger.server.fraud.RawClickRoutes.RawClick;
-import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Csv;
 import clickledger.server.http.CsvGuard;
 import clickledger.server.http.Json;

@@ -2,11 +2,11 @@ package clickledger.cli.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.cli.Main;
 import clickledger.cli.local.Polling;
 import clickledger.server.billing.EntryColumns;
-import clickledger.server.http.ColumnPage;
-import clickledger.server.http.ColumnWriter;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;

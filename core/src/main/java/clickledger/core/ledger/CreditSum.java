@@ -18,10 +18,10 @@ public record CreditSum(long count, BigInteger micros) {
 
     void write(ByteWriter rows) {
         rows.writeUnsigned(count);
-        PackedPage.writeMoney(rows, micros);
+        rows.writeMoney(micros);
     }
 
     static CreditSum read(ByteReader rows) {
-        return new CreditSum(rows.readUnsigned(), PackedPage.readMoney(rows));
+        return new CreditSum(rows.readUnsigned(), rows.readMoney());
     }
 }

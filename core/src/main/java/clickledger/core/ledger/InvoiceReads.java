@@ -137,9 +137,9 @@ public final class InvoiceReads {
             rows.writeSigned(advertiserId);
             rows.writeSigned(period);
             PackedPage.writeAmounts(rows, total);
-            PackedPage.writeMoney(rows, amountDue);
-            PackedPage.writeMoney(rows, roundingMicros);
-            PackedPage.writeMoney(rows, priorMicros);
+            rows.writeMoney(amountDue);
+            rows.writeMoney(roundingMicros);
+            rows.writeMoney(priorMicros);
         }
 
         static Invoice read(ByteReader rows) {
@@ -152,9 +152,9 @@ public final class InvoiceReads {
                     rows.readSigned(),
                     (int) rows.readSigned(),
                     PackedPage.readAmounts(rows),
-                    PackedPage.readMoney(rows),
-                    PackedPage.readMoney(rows),
-                    PackedPage.readMoney(rows),
+                    rows.readMoney(),
+                    rows.readMoney(),
+                    rows.readMoney(),
                     credits,
                     overdelivery);
         }

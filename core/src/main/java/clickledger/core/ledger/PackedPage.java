@@ -2,7 +2,6 @@ package clickledger.core.ledger;
 
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -36,31 +35,10 @@ public record PackedPage(
     static void writeAmounts(ByteWriter rows, Amounts amounts) {
         rows.writeSigned(amounts.clicks());
         rows.writeSigned(amounts.voided());
-        writeMoney(rows, amounts.costMicros());
+        rows.writeMoney(amounts.costMicros());
     }
 
     static Amounts readAmounts(ByteReader rows) {
-        return new Amounts(rows.readSigned(), rows.readSigned(), readMoney(rows));
-    }
-
-    /** The length in bytes and then those, or 0 and a sum that fits 64 bits. */
-    public static void writeMoney(ByteWriter rows, BigInteger money) {
-        if (money.bitLength() < Long.SIZE) {
-            rows.writeByte(0);
-            rows.writeSigned(money.longValue());
-        } else {
-            byte[] bytes = money.toByteArray();
-            rows.writeByte(bytes.length);
-            rows.write(bytes, 0, bytes.length);
-        }
-    }
-
-    public static BigInteger readMoney(ByteReader rows) {
-        int length = rows.readByte();
-        if (length == 0) {
-            return BigInteger.valueOf(rows.readSigned());
-        }
-        rows.seek(rows.position() + length);
-        return new BigInteger(rows.array(), rows.position() - length, length);
+        return new Amounts(rows.readSigned(), rows.readSigned(), rows.readMoney());
     }
 }

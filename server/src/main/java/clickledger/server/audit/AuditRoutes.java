@@ -1,5 +1,6 @@
 package clickledger.server.audit;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.cluster.machine.NodeThreads;
 import clickledger.core.clicks.archive.ArchiveFile;
 import clickledger.core.clicks.archive.ArchiveManifest;
@@ -15,7 +16,6 @@ import clickledger.core.tokens.Role;
 import clickledger.recount.audit.Table;
 import clickledger.server.billing.SealCache;
 import clickledger.server.http.Call;
-import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Json;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;

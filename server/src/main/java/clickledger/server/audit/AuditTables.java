@@ -1,5 +1,7 @@
 package clickledger.server.audit;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.ledger.Amounts;
@@ -22,8 +24,6 @@ import clickledger.recount.audit.Column;
 import clickledger.recount.audit.Table;
 import clickledger.server.billing.CreditPage;
 import clickledger.server.http.Caller;
-import clickledger.server.http.ColumnPage;
-import clickledger.server.http.ColumnWriter;
 import clickledger.server.http.NodeServices;
 import java.math.BigInteger;
 import java.time.LocalDate;

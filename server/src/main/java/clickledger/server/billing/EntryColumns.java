@@ -1,11 +1,11 @@
 package clickledger.server.billing;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.ClusterSpec;
 import clickledger.server.counts.LedgerRoutes.Entry;
-import clickledger.server.http.ColumnPage;
-import clickledger.server.http.ColumnWriter;
 import clickledger.server.http.Id;
 import java.time.Instant;
 import java.time.LocalDate;

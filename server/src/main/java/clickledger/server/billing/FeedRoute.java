@@ -1,5 +1,7 @@
 package clickledger.server.billing;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Page;
@@ -8,8 +10,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerRoutes.Entry;
 import clickledger.server.http.Call;
-import clickledger.server.http.ColumnPage;
-import clickledger.server.http.ColumnWriter;
 import clickledger.server.http.Gzip;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Parameter;

@@ -1,9 +1,9 @@
 package clickledger.server.billing;
 
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.EntryReads;
 import clickledger.core.model.ByShard;
 import clickledger.core.replica.ShardId;
-import clickledger.server.http.ColumnWriter;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.RenderPool;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package clickledger.server.billing;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.SpendReads;
 import clickledger.core.ledger.SpendReads.ReadSpend;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.SerializedString;
@@ -43,6 +46,15 @@ public final class SpendRoute {
     /** How long a request helps a shard to sum the day, before it answers with what the others have. */
     private static final Duration SUMMING = Duration.ofSeconds(1);
 
+    /** Pages follow one another, so a far reader's snapshot takes a round trip for each. */
+    private static final int MAX_COLUMN_ROWS = 60_000;
+
+    /** A shard's answer is unpacked on a thread that carries replication. */
+    private static final int MAX_SHARD_ROWS = 10_000;
+
+    /** What an ad takes in the heap until it is packed. */
+    private static final int AD_BYTES = 200;
+
     private final NodeServices node;
 
     /**
@@ -53,6 +65,28 @@ public final class SpendRoute {
      */
     record SpendPage(
             String nextCursor, boolean caughtUp, @Nullable Instant watermark, List<AdSpend> ads) {}
+
+    private record Found(String nextCursor, @Nullable Long watermarkMs, List<SpendReads.AdSpend> ads) {
+        Reply json() {
+            return Reply.json(new SpendPage(
+                    nextCursor,
+                    watermarkMs != null,
+                    watermarkMs == null ? null : Instant.ofEpochMilli(watermarkMs),
+                    ads.stream().map(AdSpend::of).toList()));
+        }
+
+        Reply columns() {
+            ColumnWriter page = new ColumnWriter(5);
+            for (SpendReads.AdSpend ad : ads) {
+                page.number(ad.place().advertiserId())
+                        .number(ad.place().adId())
+                        .number(ad.total().clicks())
+                        .number(ad.total().voided())
+                        .money(ad.total().costMicros());
+            }
+            return Reply.columns(page.finish(nextCursor, watermarkMs));
+        }
+    }
 
     @JsonSerialize(using = RowWriter.class)
     record AdSpend(Id advertiserId, Id adId, long clicks, long voided, BigInteger costMicros) {
@@ -90,18 +124,33 @@ public final class SpendRoute {
         this.node = node;
     }
 
-    public Route route() {
-        return Route.get("/v1/spend", "A day's running total of each ad that has changed since the cursor, or of all")
-                .audited()
-                .allow(Role.SPEND, Role.FINANCE)
-                .query(Parameter.required("day", "The day of the clicks in the billing zone, such as 2027-01-05."))
-                .paged()
-                .to(SpendPage.class, this::spend);
+    public List<Route> routes() {
+        return List.of(
+                route("", "A day's running total of each ad that has changed since the cursor, or of all")
+                        .paged()
+                        .to(
+                                SpendPage.class,
+                                call -> spend(call, call.limit(), found -> Gzip.ifAccepted(call, found.json()))),
+                route("/columns", "The same as columns, for the Java client")
+                        .query(Parameter.CURSOR)
+                        .rowsOfUpTo(AD_BYTES * MAX_COLUMN_ROWS / Call.MAX_LIMIT)
+                        .to(
+                                ColumnPage.CONTENT_TYPE,
+                                call -> spend(
+                                        call,
+                                        Math.clamp(call.roomBytes() / AD_BYTES, 100, MAX_COLUMN_ROWS),
+                                        Found::columns)));
     }
 
-    private CompletableFuture<Reply> spend(Call call) {
+    private static Route.Builder route(String suffix, String summary) {
+        return Route.get("/v1/spend" + suffix, summary)
+                .audited()
+                .allow(Role.SPEND, Role.FINANCE)
+                .query(Parameter.required("day", "The day of the clicks in the billing zone, such as 2027-01-05."));
+    }
+
+    private CompletableFuture<Reply> spend(Call call, int limit, Function<Found, Reply> render) {
         int day = call.period("day");
-        int limit = call.limit();
         ByShard<Position> places = places(call, day);
         List<ShardId> shards = places.shards(ShardId.Kind.LEDGER);
         int behind =
@@ -110,12 +159,11 @@ public final class SpendRoute {
         ByShard<CompletableFuture<Spend>> answers = ByShard.of(shards, shard -> {
             Position place = places.get(shard);
             int share = Math.ceilDiv(limit, place.isWithinPublish() ? behind : shards.size());
-            return ask(node.forCall(call), shard, place.read(day, share), startNs);
+            return ask(node.forCall(call), shard, place.read(day, Math.min(share, MAX_SHARD_ROWS)), startNs);
         });
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(
-                        _ -> Gzip.ifAccepted(
-                                call, Reply.json(page(day, places, answers.map(CompletableFuture::join), limit))),
+                        _ -> render.apply(page(day, places, answers.map(CompletableFuture::join), limit)),
                         RenderPool.EXECUTOR);
     }
 
@@ -147,8 +195,8 @@ public final class SpendRoute {
                         RenderPool.EXECUTOR);
     }
 
-    private SpendPage page(int day, ByShard<Position> places, ByShard<Spend> answers, int limit) {
-        List<AdSpend> ads = new ArrayList<>();
+    private Found page(int day, ByShard<Position> places, ByShard<Spend> answers, int limit) {
+        List<SpendReads.AdSpend> ads = new ArrayList<>();
         List<Position> next = new ArrayList<>(places.values());
         boolean caughtUp = true;
         for (ShardId shard : inTurn(places)) {
@@ -159,7 +207,7 @@ public final class SpendRoute {
                     && next.stream().filter(Position::isWithinPublish).count() >= MAX_WITHIN_PUBLISHES) {
                 taken = taken.cutTo(0);
             }
-            taken.ads().forEach(ad -> ads.add(AdSpend.of(ad)));
+            ads.addAll(taken.ads());
             next.set(shard.index(), place.after(taken));
             caughtUp &= taken.caughtUp();
         }
@@ -167,7 +215,7 @@ public final class SpendRoute {
                 answers.values().stream().mapToLong(Spend::watermarkMs).min().orElseThrow();
         String cursor =
                 Objects.requireNonNull(Cursors.encode(SpendCursor.of(node.spec().clusterId(), day, next)));
-        return new SpendPage(cursor, caughtUp, caughtUp ? Instant.ofEpochMilli(watermarkMs) : null, ads);
+        return new Found(cursor, caughtUp ? watermarkMs : null, ads);
     }
 
     /** Another shard comes first from page to page, so that a busy one starves no other. */

@@ -13,6 +13,7 @@ import clickledger.server.http.Call;
 import clickledger.server.http.CampaignId;
 import clickledger.server.http.Gzip;
 import clickledger.server.http.Id;
+import clickledger.server.http.Json;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;
 import clickledger.server.http.RenderPool;
@@ -26,6 +27,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** What is left of each campaign's limits. A reader goes round the ledger shards, and each gives what has changed since its last turn. */
 public record CampaignSpendRoute(NodeServices node) {
@@ -37,6 +43,7 @@ public record CampaignSpendRoute(NodeServices node) {
      *
      * @param costMicros of the day that ends at {@code dayEndsAt}
      */
+    @JsonSerialize(using = RowWriter.class)
     record Spend(
             Id advertiserId,
             CampaignId campaignId,
@@ -59,12 +66,47 @@ public record CampaignSpendRoute(NodeServices node) {
         }
     }
 
-    /** {@code watermark} is null unless caught up; then this page and the earlier ones hold every click and verdict stamped before it. */
+    /** After a midnight or a failover, a reader waits for a million rows. */
+    static final class RowWriter extends ValueSerializer<Spend> {
+        private static final SerializedString ADVERTISER_ID = new SerializedString("advertiser_id");
+        private static final SerializedString CAMPAIGN_ID = new SerializedString("campaign_id");
+        private static final SerializedString VERSION = new SerializedString("version");
+        private static final SerializedString DAY_ENDS_AT = new SerializedString("day_ends_at");
+        private static final SerializedString COST_MICROS = new SerializedString("cost_micros");
+        private static final SerializedString DAILY_MICROS = new SerializedString("daily_micros");
+        private static final SerializedString DAILY_LEFT_MICROS = new SerializedString("daily_left_micros");
+        private static final SerializedString LIFETIME_LEFT_MICROS = new SerializedString("lifetime_left_micros");
+
+        @Override
+        public void serialize(Spend row, JsonGenerator json, SerializationContext context) {
+            json.writeStartObject();
+            json.writeName(ADVERTISER_ID).writeString(row.advertiserId().toString());
+            json.writeName(CAMPAIGN_ID).writeString(row.campaignId().toString());
+            json.writeName(VERSION).writeNumber(row.version());
+            Json.TIMES.serialize(row.dayEndsAt(), json.writeName(DAY_ENDS_AT), context);
+            Json.SUMS.serialize(row.costMicros(), json.writeName(COST_MICROS), context);
+            writeLimit(json.writeName(DAILY_MICROS), row.dailyMicros());
+            writeLimit(json.writeName(DAILY_LEFT_MICROS), row.dailyLeftMicros());
+            writeLimit(json.writeName(LIFETIME_LEFT_MICROS), row.lifetimeLeftMicros());
+            json.writeEndObject();
+        }
+
+        private static void writeLimit(JsonGenerator json, @Nullable Long micros) {
+            if (micros == null) {
+                json.writeNull();
+            } else {
+                json.writeNumber(micros.longValue());
+            }
+        }
+    }
+
+    /**
+     * The rows come last, so that a reader can ask for the next page before it has read them.
+     *
+     * @param watermark null unless caught up; then this page and the earlier ones hold every click and verdict stamped before it
+     */
     record CampaignSpendPage(
-            List<Spend> campaigns,
-            String nextCursor,
-            boolean caughtUp,
-            @Nullable Instant watermark) {}
+            String nextCursor, boolean caughtUp, @Nullable Instant watermark, List<Spend> campaigns) {}
 
     /**
      * @param moments at which each shard's last whole turn began
@@ -161,9 +203,9 @@ public record CampaignSpendRoute(NodeServices node) {
         CampaignSpendCursor next = new CampaignSpendCursor(
                 at.clusterId(), moments, caughtUp ? 0 : shard, turn, caughtUp ? Long.MAX_VALUE : watermarkMs);
         return new CampaignSpendPage(
-                campaigns,
                 Objects.requireNonNull(Cursors.encode(next)),
                 caughtUp,
-                caughtUp ? Instant.ofEpochMilli(watermarkMs) : null);
+                caughtUp ? Instant.ofEpochMilli(watermarkMs) : null,
+                campaigns);
     }
 }

@@ -1,5 +1,7 @@
 package clickledger.server.fraud;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.explain.Search;
@@ -10,8 +12,6 @@ import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.ShardId;
 import clickledger.server.fraud.RawClickRoutes.RawClick;
 import clickledger.server.http.Call;
-import clickledger.server.http.ColumnPage;
-import clickledger.server.http.ColumnWriter;
 import clickledger.server.http.Id;
 import clickledger.server.http.NodeServices;
 import clickledger.server.http.Problem;

@@ -1,5 +1,6 @@
 package clickledger.server.fraud;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
@@ -11,7 +12,6 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.counts.LedgerQueries;
 import clickledger.server.http.Call;
-import clickledger.server.http.ColumnPage;
 import clickledger.server.http.Id;
 import clickledger.server.http.LogCursor;
 import clickledger.server.http.NodeServices;

@@ -37,14 +37,14 @@ public final class Json {
         }
     };
 
+    public static final ValueSerializer<Instant> TIMES = new TimeSerializer();
+
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .addModule(new SimpleModule()
-                    .addSerializer(Instant.class, new TimeSerializer())
-                    .addSerializer(BigInteger.class, SUMS))
+            .addModule(new SimpleModule().addSerializer(Instant.class, TIMES).addSerializer(BigInteger.class, SUMS))
             .build();
 
     private Json() {}

@@ -1,5 +1,6 @@
 package clickledger.server.http;
 
+import clickledger.blocks.ColumnPage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -146,7 +146,7 @@ public final class HttpApi implements AutoCloseable {
         routes.add(new CampaignSpendRoute(node).route());
         routes.addAll(new CountDownloads(node).routes());
         routes.addAll(new FeedRoute(node).routes());
-        routes.add(new SpendRoute(node).route());
+        routes.addAll(new SpendRoute(node).routes());
         routes.add(new RunningTotalRoute(node).route());
         routes.add(new AfterSealRoute(node, seals).route());
         routes.addAll(new ExplainRoutes(node, seals).routes());

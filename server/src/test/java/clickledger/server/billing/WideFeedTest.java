@@ -3,6 +3,7 @@ package clickledger.server.billing;
 import static clickledger.server.http.FakeCluster.NOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ColumnPage;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.EntryReads;
@@ -10,7 +11,6 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
-import clickledger.server.http.ColumnPage;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.TestClient;

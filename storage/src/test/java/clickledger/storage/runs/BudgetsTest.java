@@ -3,6 +3,7 @@ package clickledger.storage.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.ledger.Overdelivery;
 import clickledger.core.ledger.budgets.BudgetChange;
@@ -109,6 +110,24 @@ class BudgetsTest {
         ledger.send(NOON_MS + 1, List.of(new BudgetChange(17, 1, 1, new Membership(2))));
 
         assertThat(ledger.follow()).isEqualTo(2);
+    }
+
+    @Test
+    void theFeedDoesNotGoThroughUnfiledChangesAgain() {
+        LedgerLimits smallSteps = new LedgerLimits(1 << 20, 9000, 64, 1 << 20, 16, 1000, 20_000, 200, 4, 9000, 8);
+        BudgetShard many = new BudgetShard("UTC", TestShard.GRACE_MS, DAY, smallSteps);
+        many.send(
+                NOON_MS,
+                LongStream.rangeClosed(1, 100)
+                        .mapToObj(id -> new BudgetChange(id, 0, 1, new Limits("UTC", 5, 5)))
+                        .toList());
+        assertThat(many.follow()).isEqualTo(100);
+
+        many.shard.deliver(0, new DeltaBatch(1, NOON_MS, 1, new byte[0]));
+
+        assertThat(many.shard.call(new BudgetRequests.ReadSpending(0, 0, 0, 1)).watermarkMs())
+                .as("one step has got there")
+                .isEqualTo(NOON_MS);
     }
 
     @ParameterizedTest

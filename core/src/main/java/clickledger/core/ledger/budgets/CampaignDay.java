@@ -2,7 +2,6 @@ package clickledger.core.ledger.budgets;
 
 import clickledger.blocks.ByteReader;
 import clickledger.core.ledger.Overdelivery;
-import clickledger.core.ledger.PackedPage;
 import clickledger.core.model.BillingCalendar;
 import java.math.BigInteger;
 
@@ -53,11 +52,11 @@ public record CampaignDay(
 
     void addTo(KeyedFile.TableWriter table) {
         table.add(advertiserId, campaignId, day, into -> {
-            PackedPage.writeMoney(into, costMicros);
-            PackedPage.writeMoney(into, billedMicros);
-            PackedPage.writeMoney(into, costBeforeMicros);
-            PackedPage.writeMoney(into, billedBeforeMicros);
-            PackedPage.writeMoney(into, earlierMicros);
+            into.writeMoney(costMicros);
+            into.writeMoney(billedMicros);
+            into.writeMoney(costBeforeMicros);
+            into.writeMoney(billedBeforeMicros);
+            into.writeMoney(earlierMicros);
             into.writeSigned(startMs - day * BillingCalendar.DAY_MS);
             into.writeSigned(endMs - startMs - BillingCalendar.DAY_MS);
             BudgetChange.writeLimit(into, dailyMicros);
@@ -67,11 +66,11 @@ public record CampaignDay(
 
     static CampaignDay at(KeyedCursor row) {
         ByteReader from = row.value();
-        BigInteger cost = PackedPage.readMoney(from);
-        BigInteger billed = PackedPage.readMoney(from);
-        BigInteger costBefore = PackedPage.readMoney(from);
-        BigInteger billedBefore = PackedPage.readMoney(from);
-        BigInteger earlier = PackedPage.readMoney(from);
+        BigInteger cost = from.readMoney();
+        BigInteger billed = from.readMoney();
+        BigInteger costBefore = from.readMoney();
+        BigInteger billedBefore = from.readMoney();
+        BigInteger earlier = from.readMoney();
         long startMs = row.order() * BillingCalendar.DAY_MS + from.readSigned();
         return new CampaignDay(
                 row.advertiserId(),

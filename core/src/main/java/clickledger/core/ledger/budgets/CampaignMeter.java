@@ -6,7 +6,6 @@ import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.SortedRun;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -81,11 +80,12 @@ final class CampaignMeter {
         for (IdSlice<DayCosts> slice = new IdSlice<>(firstId, lastId, most); slice != null; slice = slice.next()) {
             fill(advertiserId, slice, untold);
             untold = _ -> {};
-            Arrays.stream(slice.ids())
-                    .mapToObj(slice::get)
-                    .filter(Objects::nonNull)
-                    .filter(DayCosts::isTouched)
-                    .forEach(touched);
+            for (long id : slice.ids()) {
+                DayCosts costs = Objects.requireNonNull(slice.get(id));
+                if (costs.isTouched()) {
+                    touched.accept(costs);
+                }
+            }
         }
         return latestWindowMs;
     }

@@ -2,7 +2,6 @@ package clickledger.core.ledger.budgets;
 
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
-import clickledger.core.ledger.PackedPage;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +48,8 @@ public record CampaignSpend(
         into.writeUnsigned(dayEndsAtMs);
         BudgetChange.writeLimit(into, dailyMicros);
         BudgetChange.writeLimit(into, lifetimeMicros);
-        PackedPage.writeMoney(into, costMicros);
-        PackedPage.writeMoney(into, billedMicros);
+        into.writeMoney(costMicros);
+        into.writeMoney(billedMicros);
     }
 
     static List<CampaignSpend> unpack(byte[] rows) {
@@ -63,8 +62,8 @@ public record CampaignSpend(
                     from.readUnsigned(),
                     BudgetChange.readLimit(from),
                     BudgetChange.readLimit(from),
-                    PackedPage.readMoney(from),
-                    PackedPage.readMoney(from)));
+                    from.readMoney(),
+                    from.readMoney()));
         }
         return all;
     }

@@ -1,7 +1,6 @@
 package clickledger.core.ledger.budgets;
 
 import clickledger.blocks.ByteReader;
-import clickledger.core.ledger.PackedPage;
 import java.math.BigInteger;
 
 /** What all days of a campaign bill, before a period and with it. Each statement carries it on. */
@@ -16,13 +15,13 @@ record CampaignTotal(long advertiserId, long campaignId, BigInteger billedBefore
 
     void addTo(KeyedFile.TableWriter table) {
         table.add(advertiserId, campaignId, 0, into -> {
-            PackedPage.writeMoney(into, billedBeforeMicros);
-            PackedPage.writeMoney(into, billedMicros);
+            into.writeMoney(billedBeforeMicros);
+            into.writeMoney(billedMicros);
         });
     }
 
     static CampaignTotal at(KeyedCursor row) {
         ByteReader from = row.value();
-        return new CampaignTotal(row.advertiserId(), row.id(), PackedPage.readMoney(from), PackedPage.readMoney(from));
+        return new CampaignTotal(row.advertiserId(), row.id(), from.readMoney(), from.readMoney());
     }
 }

@@ -1,8 +1,9 @@
 package clickledger.core.ledger.budgets;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -63,8 +64,15 @@ record ChangeCursor(List<Source> newestFirst, long afterNumber, long throughNumb
     }
 
     static final class InMemory implements Source {
+        /** So many steps cost less than a search from the top. */
+        private static final int NEAR = 8;
+
         private final NavigableMap<UnfiledChanges.Key, BudgetChange> changes;
-        private Map.@Nullable Entry<UnfiledChanges.Key, BudgetChange> at;
+        private Iterator<BudgetChange> rest = Collections.emptyIterator();
+        private @Nullable BudgetChange at;
+
+        /** No change that the view shows lies from this key to before the present one. */
+        private UnfiledChanges.@Nullable Key from;
 
         InMemory(NavigableMap<UnfiledChanges.Key, BudgetChange> changes) {
             this.changes = changes;
@@ -72,13 +80,32 @@ record ChangeCursor(List<Source> newestFirst, long afterNumber, long throughNumb
 
         @Override
         public boolean seek(long advertiserId, long id, long order) {
-            at = changes.ceilingEntry(new UnfiledChanges.Key(advertiserId, id, order));
+            UnfiledChanges.Key key = new UnfiledChanges.Key(advertiserId, id, order);
+            boolean goesOn = from != null && key.compareTo(from) >= 0;
+            for (int steps = 0; goesOn && steps < NEAR && isBefore(key); steps++) {
+                step();
+            }
+            if (!goesOn || isBefore(key)) {
+                rest = changes.tailMap(key, true).values().iterator();
+                step();
+            }
+            from = key;
             return at != null;
         }
 
         @Override
         public boolean next() {
             return seek(advertiserId(), id(), 1 - number());
+        }
+
+        private boolean isBefore(UnfiledChanges.Key key) {
+            return at != null
+                    && KeyedCursor.compare(advertiserId(), id(), -number(), key.advertiserId(), key.id(), key.order())
+                            < 0;
+        }
+
+        private void step() {
+            at = rest.hasNext() ? rest.next() : null;
         }
 
         @Override
@@ -98,7 +125,7 @@ record ChangeCursor(List<Source> newestFirst, long afterNumber, long throughNumb
 
         @Override
         public BudgetChange change() {
-            return Objects.requireNonNull(at).getValue();
+            return Objects.requireNonNull(at);
         }
     }
 

@@ -44,7 +44,11 @@ public record ChangeView(
                 oldestFirst.add(new ChangeCursor.InFile(run.open(store, kind)));
             }
         }
-        unfiled.forEach(changes -> oldestFirst.add(new ChangeCursor.InMemory(changes.of(kind))));
+        for (UnfiledChanges changes : unfiled) {
+            if (changes.last().number() > afterNumber) {
+                oldestFirst.add(new ChangeCursor.InMemory(changes.of(kind)));
+            }
+        }
         return new ChangeCursor(List.copyOf(oldestFirst.reversed()), afterNumber, throughNumber, beforeMs);
     }
 }

@@ -3,8 +3,8 @@ package clickledger.core.ledger.budgets;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.Sum;
 import clickledger.core.model.BillingCalendar;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import org.jspecify.annotations.Nullable;
 
 /** What some entries add to each day of one campaign, and the first day that they or its changes touch. */
@@ -13,7 +13,10 @@ final class DayCosts {
     private final long campaignId;
     private final long firstStampMs;
     private final BillingCalendar calendar;
-    private final Int2ObjectSortedMap<Sum> added = new Int2ObjectAVLTreeMap<>();
+
+    /** Nearly always of a day or two, and pacing holds a million of these. */
+    private final Int2ObjectMap<Sum> added = new Int2ObjectArrayMap<>();
+
     private int firstDay = Integer.MAX_VALUE;
 
     /** The sum of the day that was added to last, and that day's borders. */
@@ -78,7 +81,7 @@ final class DayCosts {
         return calendar.periodOf(firstStampMs);
     }
 
-    Int2ObjectSortedMap<Sum> added() {
+    Int2ObjectMap<Sum> added() {
         return added;
     }
 

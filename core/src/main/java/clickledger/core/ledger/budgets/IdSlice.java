@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Something for each of the lowest ids from one on, in bounded memory. Once it holds too many, it ends earlier, and leaves the rest to the next slice. */
 final class IdSlice<V> {
-    private final Long2ObjectMap<V> values = new Long2ObjectOpenHashMap<>();
+    private static final int USUAL_IDS = 4;
+
+    private final Long2ObjectMap<V> values = new Long2ObjectOpenHashMap<>(USUAL_IDS);
     private final long firstId;
     private final int most;
     private final long endId;

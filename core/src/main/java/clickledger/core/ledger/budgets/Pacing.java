@@ -9,12 +9,9 @@ import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.SortedRun;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.Refusal;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where each of a shard's campaigns stands: a close of all that is unsealed, which is not saved. Only reads fill it, and each first adds
@@ -28,32 +25,50 @@ public final class Pacing {
         }
     }
 
-    private static final class Campaign {
+    private static final class Campaign implements PacedRows.Row {
+        private static final byte[] UNBILLED = {};
+
         DayCosts unsealed;
 
-        @Nullable
-        CampaignSpend spend;
-
-        long changedAt;
+        /** Its {@link CampaignSpend}, as a page has it. */
+        byte[] spend = UNBILLED;
 
         Campaign(DayCosts unsealed) {
             this.unsealed = unsealed;
         }
+
+        @Override
+        public long id() {
+            return unsealed.campaignId();
+        }
     }
 
-    private static final class Advertiser {
-        final Long2ObjectSortedMap<Campaign> campaigns = new Long2ObjectAVLTreeMap<>();
+    private static final class Advertiser implements PacedRows.Row {
+        final long id;
+        final PacedRows<Campaign> campaigns = new PacedRows<>();
         long latestWindowMs;
         long firstDayEndMs;
-        long changedAt;
 
         /** The last closed period that its sums leave out. */
         int closedThrough = Integer.MIN_VALUE;
+
+        Advertiser(long id) {
+            this.id = id;
+        }
+
+        @Override
+        public long id() {
+            return id;
+        }
     }
 
     private final int mostCampaigns;
     private final int stepSize;
-    private final Long2ObjectSortedMap<Advertiser> advertisers = new Long2ObjectAVLTreeMap<>();
+    private PacedRows<Advertiser> advertisers = new PacedRows<>();
+
+    /** Those that join the others once the target is reached. */
+    private List<Advertiser> newAdvertisers = new ArrayList<>();
+
     private int campaigns;
     private Reached done = new Reached(0, 0, 0);
 
@@ -78,7 +93,8 @@ public final class Pacing {
 
     public synchronized Spending read(BudgetBasis ledger, Reached now, ReadSpending read) {
         if (!isSound) {
-            advertisers.clear();
+            advertisers = new PacedRows<>();
+            newAdvertisers = new ArrayList<>();
             campaigns = 0;
             done = new Reached(0, 0, 0);
             target = done;
@@ -105,6 +121,8 @@ public final class Pacing {
         // A step that fails leaves half-made sums.
         isSound = false;
         if (!target.equals(done) && new Step(ledger).take()) {
+            advertisers.addAll(newAdvertisers, target.moment());
+            newAdvertisers = new ArrayList<>();
             done = target;
         }
         isSound = true;
@@ -115,21 +133,22 @@ public final class Pacing {
         long since = read.sinceMoment() > done.moment() ? 0 : read.sinceMoment();
         ByteWriter rows = new ByteWriter(256);
         int count = 0;
-        for (Long2ObjectMap.Entry<Advertiser> advertiser :
-                advertisers.tailMap(read.afterAdvertiserId()).long2ObjectEntrySet()) {
-            if (advertiser.getValue().changedAt <= since) {
-                continue;
+        for (int place = advertisers.nextChanged(advertisers.from(read.afterAdvertiserId()), since);
+                place < advertisers.size();
+                place = advertisers.nextChanged(place + 1, since)) {
+            Advertiser advertiser = advertisers.get(place);
+            PacedRows<Campaign> own = advertiser.campaigns;
+            int first = 0;
+            if (advertiser.id == read.afterAdvertiserId()) {
+                first = own.from(read.afterCampaignId());
+                first += own.isAt(first, read.afterCampaignId()) ? 1 : 0;
             }
-            long afterId =
-                    advertiser.getLongKey() == read.afterAdvertiserId() ? read.afterCampaignId() : ChangeCursor.NONE;
-            for (Campaign campaign :
-                    advertiser.getValue().campaigns.tailMap(afterId).values()) {
-                if (campaign.changedAt > since && campaign.unsealed.campaignId() > afterId) {
-                    if (count++ == read.limit()) {
-                        return new Spending(done.moment(), done.watermarkMs(), rows.toArray(), true);
-                    }
-                    Objects.requireNonNull(campaign.spend).write(rows);
+            for (int at = own.nextChanged(first, since); at < own.size(); at = own.nextChanged(at + 1, since)) {
+                if (count++ == read.limit()) {
+                    return new Spending(done.moment(), done.watermarkMs(), rows.toArray(), true);
                 }
+                byte[] spend = own.get(at).spend;
+                rows.write(spend, 0, spend.length);
             }
         }
         return new Spending(done.moment(), done.watermarkMs(), rows.toArray(), false);
@@ -146,7 +165,13 @@ public final class Pacing {
         private final CampaignMeter news;
         private final CampaignBilling billing;
         private final RowCursor newEntries;
+        private final ByteWriter packed = new ByteWriter(64);
         private boolean hasNewEntries = true;
+
+        /** That of the first advertiser after {@link #lastSummed}, or one before it. */
+        private int place = advertisers.from(lastSummed);
+
+        private boolean hasChanged;
         private long work;
 
         Step(BudgetBasis ledger) {
@@ -190,12 +215,17 @@ public final class Pacing {
                 if (work >= stepSize) {
                     return false;
                 }
-                Advertiser advertiser = newCampaigns.advertiserAfter(lastSummed) == id
-                        ? advertisers.computeIfAbsent(id, _ -> new Advertiser())
-                        : advertisers.get(id);
-                if (advertiser != null) {
-                    update(id, advertiser);
-                    firstMidnightMs = Math.min(firstMidnightMs, advertiser.firstDayEndMs);
+                if (!advertisers.isAt(place, id)) {
+                    place = advertisers.from(id);
+                }
+                if (advertisers.isAt(place, id)) {
+                    update(advertisers.get(place));
+                    if (hasChanged) {
+                        advertisers.mark(place, target.moment());
+                    }
+                } else if (newCampaigns.advertiserAfter(lastSummed) == id) {
+                    newAdvertisers.add(new Advertiser(id));
+                    update(newAdvertisers.getLast());
                 }
                 work++;
                 lastSummed = id;
@@ -209,50 +239,76 @@ public final class Pacing {
             }
             long next = newCampaigns.advertiserAfter(lastSummed);
             if (visitsAll) {
-                Long2ObjectSortedMap<Advertiser> rest = advertisers.tailMap(lastSummed + 1);
-                return rest.isEmpty() ? next : ChangeCursor.lower(next, rest.firstLongKey());
+                place += advertisers.isAt(place, lastSummed) ? 1 : 0;
+                return place == advertisers.size() ? next : ChangeCursor.lower(next, advertisers.get(place).id);
             }
             next = ChangeCursor.lower(next, newMoves.advertiserAfter(lastSummed));
             hasNewEntries = hasNewEntries && newEntries.seek(lastSummed + 1, 0, 0, 0);
             return hasNewEntries ? ChangeCursor.lower(next, newEntries.row().advertiserId) : next;
         }
 
-        private void update(long id, Advertiser advertiser) {
-            boolean anew = advertiser.closedThrough != closedThrough || movesSummedWindows(id, advertiser);
+        private void update(Advertiser advertiser) {
+            hasChanged = false;
+            boolean anew = advertiser.closedThrough != closedThrough || movesSummedWindows(advertiser);
             if (anew) {
-                advertiser.closedThrough = closedThrough;
-                advertiser.latestWindowMs = 0;
-                for (long campaignId = allCampaigns.idAfter(id, ChangeCursor.NONE); campaignId != ChangeCursor.NONE; ) {
-                    BudgetChange change = allCampaigns.newest(id, campaignId);
-                    if (change != null) {
-                        DayCosts none = new DayCosts(change, changes.calendarOf(change));
-                        campaignOf(advertiser, none).unsealed = none;
-                    }
-                    campaignId = allCampaigns.idAfter(id, campaignId);
-                }
+                empty(advertiser);
             }
             boolean billsAll = anew || advertiser.firstDayEndMs <= target.watermarkMs();
-            long latestMs = (anew ? whole : news).measure(id, _ -> {}, touched -> {
-                Campaign campaign = campaignOf(advertiser, touched);
-                if (campaign.spend != null || anew) {
-                    campaign.unsealed.addAll(touched);
-                }
-                if (!billsAll) {
-                    bill(advertiser, campaign);
+            PacedRows<Campaign> own = advertiser.campaigns;
+            List<Campaign> added = new ArrayList<>();
+            long latestMs = (anew ? whole : news).measure(advertiser.id, _ -> {}, touched -> {
+                int at = own.from(touched.campaignId());
+                if (own.isAt(at, touched.campaignId())) {
+                    own.get(at).unsealed.addAll(touched);
+                    if (!billsAll && bill(advertiser, own.get(at))) {
+                        own.mark(at, target.moment());
+                    }
+                } else {
+                    added.add(newCampaign(touched));
+                    bill(advertiser, added.getLast());
                 }
             });
+            own.addAll(added, target.moment());
             advertiser.latestWindowMs = Math.max(advertiser.latestWindowMs, latestMs);
             if (billsAll) {
                 advertiser.firstDayEndMs = Long.MAX_VALUE;
-                advertiser.campaigns.values().forEach(campaign -> bill(advertiser, campaign));
+                for (int at = 0; at < own.size(); at++) {
+                    if (bill(advertiser, own.get(at))) {
+                        own.mark(at, target.moment());
+                    }
+                }
             }
+            firstMidnightMs = Math.min(firstMidnightMs, advertiser.firstDayEndMs);
+        }
+
+        /** Gives it all its campaigns, with no unsealed costs. */
+        private void empty(Advertiser advertiser) {
+            advertiser.closedThrough = closedThrough;
+            advertiser.latestWindowMs = 0;
+            PacedRows<Campaign> own = advertiser.campaigns;
+            List<Campaign> added = new ArrayList<>();
+            for (long id = allCampaigns.idAfter(advertiser.id, ChangeCursor.NONE);
+                    id != ChangeCursor.NONE;
+                    id = allCampaigns.idAfter(advertiser.id, id)) {
+                BudgetChange change = allCampaigns.newest(advertiser.id, id);
+                if (change != null) {
+                    DayCosts none = new DayCosts(change, changes.calendarOf(change));
+                    int at = own.from(id);
+                    if (own.isAt(at, id)) {
+                        own.get(at).unsealed = none;
+                    } else {
+                        added.add(newCampaign(none));
+                    }
+                }
+            }
+            own.addAll(added, target.moment());
         }
 
         /** A click may be ahead of the clock, so a change can come before a window that has been summed already. */
-        private boolean movesSummedWindows(long id, Advertiser advertiser) {
+        private boolean movesSummedWindows(Advertiser advertiser) {
             long[] earliestMs = {Long.MAX_VALUE};
-            newMoves.forEach(id, move -> earliestMs[0] = Math.min(earliestMs[0], move.stampMs()));
-            newCampaigns.forEach(id, change -> {
+            newMoves.forEach(advertiser.id, move -> earliestMs[0] = Math.min(earliestMs[0], move.stampMs()));
+            newCampaigns.forEach(advertiser.id, change -> {
                 if (change.stampMs() == change.firstStampMs()) {
                     earliestMs[0] = Math.min(earliestMs[0], change.stampMs());
                 }
@@ -260,29 +316,30 @@ public final class Pacing {
             return earliestMs[0] < advertiser.latestWindowMs;
         }
 
-        /** A new one starts with these costs. */
-        private Campaign campaignOf(Advertiser advertiser, DayCosts costs) {
-            return advertiser.campaigns.computeIfAbsent(costs.campaignId(), _ -> {
-                if (++campaigns > mostCampaigns) {
-                    throw new Refusal(
-                            Refusal.Code.OVERLOADED,
-                            "no room to pace campaigns: a ledger shard holds " + mostCampaigns + "; raise memory.heap");
-                }
-                return new Campaign(costs);
-            });
+        private Campaign newCampaign(DayCosts costs) {
+            if (++campaigns > mostCampaigns) {
+                throw new Refusal(
+                        Refusal.Code.OVERLOADED,
+                        "no room to pace campaigns: a ledger shard holds " + mostCampaigns + "; raise memory.heap");
+            }
+            return new Campaign(costs);
         }
 
-        private void bill(Advertiser advertiser, Campaign campaign) {
+        /** Says whether its figures have changed. */
+        private boolean bill(Advertiser advertiser, Campaign campaign) {
             BillingCalendar calendar = campaign.unsealed.calendar();
             CampaignSpend spend = billing.bill(campaign.unsealed, calendar.periodOf(target.watermarkMs()))
                     .spendAt(calendar, target.watermarkMs());
             advertiser.firstDayEndMs = Math.min(advertiser.firstDayEndMs, spend.dayEndsAtMs());
             work += CampaignBilling.WORK;
-            if (!spend.equals(campaign.spend)) {
-                campaign.spend = spend;
-                campaign.changedAt = target.moment();
-                advertiser.changedAt = target.moment();
+            packed.truncate(0);
+            spend.write(packed);
+            if (Arrays.equals(campaign.spend, 0, campaign.spend.length, packed.array(), 0, packed.size())) {
+                return false;
             }
+            campaign.spend = packed.toArray();
+            hasChanged = true;
+            return true;
         }
     }
 }

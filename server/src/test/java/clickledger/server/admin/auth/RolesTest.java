@@ -57,6 +57,7 @@ class RolesTest {
             GET /v1/feed/columns: finance operator
             GET /v1/feed/{shard}/columns: finance operator
             GET /v1/spend: finance spend operator
+            GET /v1/spend/columns: finance spend operator
             GET /v1/periods/{period}/invoices/{advertiser}/lines/{ad}/{service_period}: advertiser finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}: advertiser fraud finance operator
             GET /v1/advertisers/{advertiser}/ledger/{entry_id}/causes.csv: advertiser fraud finance operator

@@ -1,9 +1,7 @@
-package clickledger.server.http;
+package clickledger.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.blocks.ByteWriter;
-import clickledger.core.ledger.PackedPage;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ public final class ColumnWriter {
 
     public ColumnWriter(int width) {
         columns = new ByteWriter[width];
-        Arrays.setAll(columns, _ -> new ByteWriter(1024));
+        Arrays.setAll(columns, at -> new ByteWriter(1024));
         lastNumbers = new long[width];
         lastTexts = new String[width];
     }
@@ -30,7 +28,7 @@ public final class ColumnWriter {
     }
 
     public ColumnWriter money(BigInteger value) {
-        PackedPage.writeMoney(columns[column], value);
+        columns[column].writeMoney(value);
         return advance();
     }
 

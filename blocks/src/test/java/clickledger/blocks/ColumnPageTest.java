@@ -1,4 +1,4 @@
-package clickledger.server.http;
+package clickledger.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

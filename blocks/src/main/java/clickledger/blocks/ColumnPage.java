@@ -1,9 +1,7 @@
-package clickledger.server.http;
+package clickledger.blocks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.blocks.ByteReader;
-import clickledger.core.ledger.PackedPage;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,7 +10,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A page of a long list as the command fetches it, which docs/internals/columns.md specifies. Each read gives a column's next
+ * A page of a long list as the command and the Java client fetch it, which docs/internals/columns.md specifies. Each read gives a column's next
  * value, and the reader knows from the route what each column holds.
  */
 public final class ColumnPage {
@@ -67,7 +65,7 @@ public final class ColumnPage {
     }
 
     public BigInteger money(int column) {
-        return PackedPage.readMoney(columns[column]);
+        return columns[column].readMoney();
     }
 
     public String text(int column) {
