@@ -148,6 +148,14 @@ groups:
           summary: "{{ $value }} shards lack a replica."
           runbook: docs/runbooks.md#shardlacksreplicas
 
+      - alert: OldDaysStuck
+        expr: count by (job) (clickledger_old_days_left_bytes > 0 and delta(clickledger_old_days_left_bytes[10m]) >= 0)
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes get no further with their copies of the old days."
+          runbook: docs/runbooks.md#olddaysstuck
+
       # The wait is longer than the range, so a planned restart or move passes.
       - alert: ElectionsFrequent
         expr: count by (job) (max by (job, shard) (changes(clickledger_replica_term[15m])) > 5)

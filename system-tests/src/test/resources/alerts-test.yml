@@ -34,6 +34,7 @@ tests:
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 0x30}
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 0x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 0x30}
+      - {series: 'clickledger_old_days_left_bytes{instance="b"}', values: 900-10x30}
       - {series: 'clickledger_certificate_invalid', values: 0x30}
       - {series: 'clickledger_certificate_refused', values: 0x27 1x2}
       - {series: 'clickledger_certificate_end_timestamp_seconds', values: 2000000x30}
@@ -87,6 +88,7 @@ tests:
       - {series: 'clickledger_side_disk_low{disk="cold"}', values: 1x30}
       - {series: 'clickledger_cold_disk_absent{instance="a"}', values: 1x30}
       - {series: 'clickledger_cold_disk_hangs{instance="b"}', values: 1x30}
+      - {series: 'clickledger_old_days_left_bytes{instance="b"}', values: 900x30}
       - {series: 'clickledger_certificate_invalid', values: 1x30}
       - {series: 'clickledger_certificate_refused', values: 1x30}
       - {series: 'clickledger_backup_complete_through_seconds', values: 0x30}
@@ -119,6 +121,7 @@ tests:
           - {labels: '{alertname="NodeSlow"}', value: 1}
           - {labels: '{alertname="LinkBad"}', value: 1}
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
+          - {labels: '{alertname="OldDaysStuck"}', value: 1}
           - {labels: '{alertname="ElectionsFrequent"}', value: 1}
           - {labels: '{alertname="ReplicaFailing"}', value: 1}
           - {labels: '{alertname="WatermarkLagging"}', value: 1}

@@ -3,6 +3,7 @@ package clickledger.simulation;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
+import clickledger.cluster.net.ReplicaReport;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -112,6 +113,7 @@ final class DiskFaults {
         unsound.entrySet()
                 .removeIf(harmed -> harmed.getKey().ready()
                         && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(harmed.getKey()))
+                        && !lacksOldFiles(harmed.getKey())
                         && harmed.getValue().getAsBoolean());
         needsWitnesses &= !unsound.isEmpty();
         return unsound.isEmpty();
@@ -125,7 +127,7 @@ final class DiskFaults {
         operator.look();
     }
 
-    private void empty(Node node) {
+    void empty(Node node) {
         harm(node, () -> node.mount(node.newDisk(), node.configDisk()));
     }
 
@@ -288,7 +290,12 @@ final class DiskFaults {
     static boolean isHealthy(Node node) {
         return node.ready()
                 && node.report().damagedFiles().isEmpty()
-                && !node.report().checksFiles();
+                && !node.report().checksFiles()
+                && !lacksOldFiles(node);
+    }
+
+    private static boolean lacksOldFiles(Node node) {
+        return node.reports().stream().anyMatch(ReplicaReport::lacksOldFiles);
     }
 
     /** It gets an empty one, or a part of the old one's files. As an operator does, the next fault waits only for the status. */

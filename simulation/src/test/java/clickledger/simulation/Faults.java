@@ -129,6 +129,10 @@ final class Faults {
         });
     }
 
+    void emptyADisk() {
+        disks.empty(anyNode());
+    }
+
     int putBacks() {
         return disks.putBacks();
     }

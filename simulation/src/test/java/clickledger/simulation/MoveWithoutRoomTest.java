@@ -21,6 +21,9 @@ class MoveWithoutRoomTest {
     private static final int NUMBERS = 300;
     private static final int FILES_THAT_FIT = 5;
 
+    /** So many may be on their way when another writer takes the room. */
+    private static final int FILES_AT_ONCE = 8;
+
     /** A little above the reserve. */
     private static final long LAST_BYTES = 1200;
 
@@ -35,7 +38,7 @@ class MoveWithoutRoomTest {
         addNumbers(0);
         voter = world.node(1);
         fourth = world.node(4);
-        assertThat(filesOn(voter)).hasSizeGreaterThan(2 * FILES_THAT_FIT);
+        assertThat(filesOn(voter)).hasSizeGreaterThan(2 * (FILES_THAT_FIT + FILES_AT_ONCE));
         assertThat(filesOn(fourth)).isEmpty();
     }
 
@@ -48,6 +51,22 @@ class MoveWithoutRoomTest {
         await(() -> world.group(SHARD).on(fourth.id()).serving());
         assertThat(world.group(SHARD).on(fourth.id()).disk().isWhole()).isTrue();
         assertThat(fourth.report().replicaFailures()).isZero();
+    }
+
+    @Test
+    void filesThatComeSideBySideDoNotTakeTheSameRoom() {
+        long margin = 1024 + 1024 / 5;
+        long roomBytes = FILES_THAT_FIT * voter.dataDisk().sizeBytes(SHARD + "/files/numbers-0");
+        inspector.ask(ShardId.CONTROL, new RosterChange.SetReplicas(4));
+
+        scheduler.runUntil(
+                () -> {
+                    fourth.dataDisk().setFreeBytes(margin + roomBytes - bytesOn(fourth));
+                    return false;
+                },
+                30_000);
+
+        assertThat(bytesOn(fourth)).isBetween(roomBytes / 2, roomBytes);
     }
 
     @Test
@@ -98,8 +117,7 @@ class MoveWithoutRoomTest {
 
     private void assertItWaits() {
         scheduler.runFor(60_000);
-        // One more may have been on its way.
-        assertThat(filesOn(fourth)).hasSizeLessThanOrEqualTo(FILES_THAT_FIT + 1);
+        assertThat(filesOn(fourth)).hasSizeLessThanOrEqualTo(FILES_THAT_FIT + FILES_AT_ONCE);
         assertThat(inspector.ask(SHARD, new NumberList.Read(true)).all()).hasSize(NUMBERS);
     }
 
@@ -120,6 +138,10 @@ class MoveWithoutRoomTest {
             inspector.ask(SHARD, new NumberList.Add(number, 1000));
         }
         scheduler.runFor(3000);
+    }
+
+    private static long bytesOn(Node node) {
+        return filesOn(node).stream().mapToLong(node.dataDisk()::sizeBytes).sum();
     }
 
     private static List<String> filesOn(Node node) {

@@ -114,6 +114,11 @@ final class Product {
             }
 
             @Override
+            public List<FileRef> oldFiles(ClusterSpec spec, ShardId shard, Checkpoint checkpoint) {
+                return real(shard).oldFiles(spec, shard, checkpoint);
+            }
+
+            @Override
             public Optional<StoringReplica.Opener> storing(ShardId shard) {
                 return wrapped.storing(shard).or(() -> real(shard).storing(shard));
             }

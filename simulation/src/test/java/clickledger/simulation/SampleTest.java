@@ -35,6 +35,7 @@ class SampleTest {
                 sample("restores", seed -> new RestoreTest.Run(seed, false).run()),
                 sample("backups", seed -> new BucketBackupTest.Run(seed).run()),
                 sample("offloading", OffloadSimulationTest::runWithFaults),
+                sample("new replicas", RecentDaysFirstTest::runWithFaults),
                 sample("tokens", seed -> new TokensTest.Run(seed).run()),
                 sample("fraud rules", seed -> new FraudRulesTest.Run(seed).run(false)),
                 sample("wrong decisions", seed -> new WrongDecisionTest.Run((int) seed).run()),

@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,15 +29,19 @@ public final class CheckpointCopy {
     private final ShardFolder folder;
     private final StartProgress progress;
     private final FileCopier copier;
+    private final CopyLanes lanes;
     private final FileWalk walk;
     private final NodeLoop loop;
     private final Supplier<List<Integer>> voters;
     private final boolean waitsForRoom;
 
+    /** What a checkpoint may be taken without. */
+    private final Function<StoredCheckpoint, Set<FileRef>> oldFiles;
+
     /** What its checkpoint listed before the copy. */
     private final Set<FileRef> ownFiles;
 
-    /** Whether that names files that are lost. Another replica may have other bytes under their names. */
+    /** Whether that names files that it lacks. Another replica may have other bytes under their names. */
     private final boolean ownIsBroken;
 
     /** The nodes that said of each file which this round could not get that they lack it too. */
@@ -50,7 +54,13 @@ public final class CheckpointCopy {
     private boolean wouldDropLinks;
 
     CheckpointCopy(
-            FileSet files, FileCopier copier, FileWalk walk, Supplier<List<Integer>> voters, boolean waitsForRoom) {
+            FileSet files,
+            FileCopier copier,
+            FileWalk walk,
+            Supplier<List<Integer>> voters,
+            boolean waitsForRoom,
+            Function<StoredCheckpoint, Set<FileRef>> oldFiles) {
+        this.oldFiles = oldFiles;
         this.files = files;
         this.copier = copier;
         this.walk = walk;
@@ -59,20 +69,28 @@ public final class CheckpointCopy {
         folder = files.folder();
         progress = files.progress();
         loop = copier.services().loop();
+        lanes = copier.services().lanes();
         ownFiles = Set.copyOf(folder.listedFiles());
-        ownIsBroken = !walk.lost.isEmpty();
+        ownIsBroken = !walk.lost.isEmpty() || folder.lacksOldFiles();
     }
 
     /** One round. It goes on past a file that the source has dropped meanwhile, since the next round will need most of the rest. */
     public CompletableFuture<Done> fetchAll(FileCopier.Offer offer) {
         walk.isCopying = true;
+        walk.drain = lanes::drain;
         wouldDropLinks = false;
         lackingAll.clear();
         lackingAll.addAll(copier.sources());
+        walk.deferred = oldFiles.apply(offer.checkpoint());
         return walk.walk(
                 offer.checkpoint().files(),
                 named -> progress.has(named.file()),
-                named -> awaitRoomFor(named.file()).thenCompose(_ -> fetch(named, offer.node())));
+                named -> onceThereIsRoom(named.file(), () -> lanes.forStart(() -> fetch(named, offer.node()))));
+    }
+
+    /** Must come before the last round's checkpoint is stored. */
+    public CompletableFuture<Done> noteOldFiles() {
+        return walk.deferred.isEmpty() ? Steps.done() : loop.blocking(() -> folder.setLacksOldFiles(true));
     }
 
     /**
@@ -158,10 +176,7 @@ public final class CheckpointCopy {
     private CompletableFuture<Boolean> search(FileRef file, int offeringNode) {
         int node = ArchiveNames.segmentOf(file.name()).isEmpty()
                 ? offeringNode
-                : copier.idlestSources().stream()
-                        .filter(source -> !failing.contains(source))
-                        .findFirst()
-                        .orElse(offeringNode);
+                : copier.nextSource(source -> !failing.contains(source)).orElse(offeringNode);
         return copier.copyFromAny(file, node).thenApply(search -> {
             if (search.source() != node && !search.lacking().contains(node)) {
                 failing.add(node);
@@ -178,18 +193,18 @@ public final class CheckpointCopy {
     }
 
     /** A replica that a move brings here leaves the reserve to the node's others. A voter never waits: a majority may need it. */
-    private CompletableFuture<Done> awaitRoomFor(FileRef file) {
-        AtomicBoolean fits = new AtomicBoolean();
+    private CompletableFuture<Boolean> onceThereIsRoom(FileRef file, Supplier<CompletableFuture<Boolean>> fetch) {
+        CompletableFuture<Boolean> fetched = new CompletableFuture<>();
         return Steps.repeat(
-                () -> !fits.get()
-                        && waitsForRoom
-                        && !voters.get().contains(copier.services().self())
-                        && !copier.isVoter(),
-                () -> loop.blocking(() -> copier.services().space().canSpare(file.sizeBytes()))
-                        .thenCompose(spare -> {
-                            fits.set(spare);
-                            return spare ? Steps.done() : pauseForRoom();
-                        }));
+                        () -> !fetched.isDone()
+                                && waitsForRoom
+                                && !voters.get().contains(copier.services().self())
+                                && !copier.isVoter(),
+                        () -> copier.ifRoomFor(file, fetch).thenCompose(outcome -> {
+                            outcome.ifPresent(fetched::complete);
+                            return outcome.isPresent() ? Steps.done() : pauseForRoom();
+                        }))
+                .thenCompose(_ -> fetched.isDone() ? fetched : fetch.get());
     }
 
     private CompletableFuture<Done> pauseForRoom() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What the files of all a node's replicas share.
  *
  * @param copyPace holds repairs and copies of checkpoints to what is free, within {@code copy.rate}
+ * @param lanes for those
  * @param onCopyFrom is told the source of each piece of those
  * @param scrubPace holds the scrubbers to {@code scrub.rate}
  * @param inheriting the files that new click shards are fetching, each with the folder that it goes to. Only for the node's loop
@@ -26,6 +27,7 @@ public record FileServices(
         DiskSpace space,
         @Nullable OffloadTier offload,
         Pacer copyPace,
+        CopyLanes lanes,
         IntConsumer onCopyFrom,
         Pacer scrubPace,
         Map<FileRef, CompletableFuture<ShardFolder>> inheriting) {

@@ -38,6 +38,7 @@ public final class FileSet {
 
     private final ShardFolder folder;
     private final OffloadedFiles offloaded;
+    private final OldFiles old;
     private final Set<String> suspects = ConcurrentHashMap.newKeySet();
     private final Set<String> wrong = ConcurrentHashMap.newKeySet();
 
@@ -65,6 +66,7 @@ public final class FileSet {
     public FileSet(ShardFolder folder, @Nullable OffloadTier tier) {
         this.folder = folder;
         offloaded = new OffloadedFiles(folder, tier);
+        old = new OldFiles(folder);
         leases = new FileLeases(folder);
     }
 
@@ -72,9 +74,14 @@ public final class FileSet {
         return offloaded;
     }
 
+    public OldFiles old() {
+        return old;
+    }
+
     /** It reads offloaded files too. It waits for the disk. */
     public Disk.Store openStore() {
-        return offloaded.over(folder.openStore());
+        offloaded.forgetFound();
+        return new TieredStore(folder.shard(), folder.openStore(), offloaded, old);
     }
 
     public ShardFolder folder() {
@@ -110,7 +117,17 @@ public final class FileSet {
     }
 
     boolean wants(NamedFile named) {
-        return folder.listedFiles().contains(named.listed()) && !offloaded.contains(named);
+        return folder.listedFiles().contains(named.listed()) && !isElsewhere(named);
+    }
+
+    /** Whether its absence is no damage, since it is in the buckets or has yet to be copied. For any thread. */
+    boolean isElsewhere(NamedFile named) {
+        return offloaded.contains(named) || old.contains(named);
+    }
+
+    /** The same for all that a part names. */
+    boolean areElsewhere(FileRef listed) {
+        return offloaded.covers(listed) || old.covers(listed);
     }
 
     List<String> suspects() {
@@ -176,6 +193,10 @@ public final class FileSet {
         if (unverified.remove(listed) && unverified.isEmpty()) {
             publish();
         }
+    }
+
+    void markUnverified(FileRef listed) {
+        publishIf(unverified.add(listed));
     }
 
     /** Whatever took one file away may have taken others. */

@@ -66,6 +66,7 @@ public final class FileUpkeep {
 
     /** It goes on until the run ends. */
     public void start() {
+        new OldFileCopy(run, copier).start();
         Futures.orLog(run.loop.after(POLL_MS).thenCompose(_ -> record.load()).thenRun(() -> {
             Scrubber scrubber = new Scrubber(run, services.scrubPace(), repairs, record, owner);
             repairs.start(copier.pace(), scrubber.pace);

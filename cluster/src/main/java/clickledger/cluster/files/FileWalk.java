@@ -1,9 +1,12 @@
 package clickledger.cluster.files;
 
 import clickledger.cluster.machine.Steps;
+import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Done;
 import clickledger.storage.disk.ColdCalls;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,6 +30,9 @@ final class FileWalk {
 
     /** So many older days are looked at too, from the oldest on. A cold disk that is gone takes whole spans of them with it. */
     private static final int SAMPLED_PARTS = 8;
+
+    /** A void waits so many days for a backfill, and each replica that applies one may read the void's row. */
+    private static final long PARTS_WITH_WAITING_VOIDS = ClickRules.BACKFILL_WAIT_MS / BillingCalendar.DAY_MS + 2;
 
     /** Gets a file that is missing or damaged, and says whether it could. */
     interface Fetch extends Function<NamedFile, CompletableFuture<Boolean>> {
@@ -46,9 +53,14 @@ final class FileWalk {
     /** A copy must get all the files that it can. Otherwise the walk leaves out old days once many files are lost. */
     boolean isCopying;
 
-    /** How many files it gets side by side. A small file costs mostly round trips and syncs. */
-    int filesAtOnce = 1;
+    /** Listed files that it does without where nothing stands under their names. A part is needed, and stands for those that it names. */
+    Set<FileRef> deferred = Set.of();
 
+    /** Takes the files of one list, which a copy does side by side. */
+    BiFunction<Deque<NamedFile>, Function<NamedFile, CompletableFuture<?>>, CompletableFuture<Done>> drain =
+            Steps::drain;
+
+    private Set<FileRef> withWaitingVoids = Set.of();
     private boolean coldDiskHangs;
 
     FileWalk(FileSet files, FileStore store, FileCheck check) {
@@ -66,6 +78,10 @@ final class FileWalk {
     CompletableFuture<Done> walk(List<FileRef> listed, Predicate<NamedFile> trusted, Fetch fetch) {
         lost.clear();
         Set<FileRef> old = oldParts(listed);
+        withWaitingVoids = listed.reversed().stream()
+                .filter(CheckpointPart::isPart)
+                .limit(PARTS_WITH_WAITING_VOIDS)
+                .collect(Collectors.toSet());
         return secure(
                         () -> listed.stream()
                                 .map(file -> new NamedFile(file, file))
@@ -135,7 +151,7 @@ final class FileWalk {
                 .blocking(() -> {
                     Deque<NamedFile> unsure = new ArrayDeque<>();
                     for (NamedFile named : wanted.call()) {
-                        if (files.offloaded().contains(named) || isSkipped(named.file())) {
+                        if (files.offloaded().contains(named) || isDeferred(named) || isSkipped(named.file())) {
                             continue;
                         }
                         if (trusted.test(named) && mayHaveSizeOf(named.file())) {
@@ -146,9 +162,8 @@ final class FileWalk {
                     }
                     return unsure;
                 })
-                .thenCompose(unsure -> Steps.drain(
+                .thenCompose(unsure -> drain.apply(
                         unsure,
-                        filesAtOnce,
                         named -> readOrFetch(named, fetch)
                                 .thenApply(have -> have
                                         ? outcome.here().add(named.file())
@@ -181,6 +196,15 @@ final class FileWalk {
         }
     }
 
+    boolean isDeferred(NamedFile named) {
+        ShardFolder folder = files.folder();
+        return deferred.contains(named.listed())
+                && !CheckpointPart.isPart(named.file())
+                && !(withWaitingVoids.contains(named.listed())
+                        && named.file().name().startsWith(ArchiveNames.VERDICTS_PREFIX))
+                && !folder.disk().exists(folder.pathOf(named.file().name()));
+    }
+
     private boolean isSkipped(FileRef file) throws IOException {
         return (skipped.contains(file) || file.equals(progress.wholeParts.get(file.name())))
                 && files.folder().hasSizeOf(file);
@@ -192,7 +216,7 @@ final class FileWalk {
             progress.present.remove(file.name());
             progress.copied.remove(file.name());
         }
-        if (day.lost().isEmpty()) {
+        if (day.lost().isEmpty() && !deferred.contains(part)) {
             progress.wholeParts.put(part.name(), part);
         }
     }

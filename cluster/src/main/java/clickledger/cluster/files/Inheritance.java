@@ -130,7 +130,7 @@ public final class Inheritance {
         FileCopier parents = new FileCopier(own.services(), kin.getFirst(), store, pace);
         FileWalk walk = new FileWalk(seen, store, new FileCheck(run.loop, folder, pace));
         walk.isCopying = true;
-        walk.filesAtOnce = FILES_OF_A_ROLL;
+        walk.drain = (files, step) -> Steps.drain(files, FILES_OF_A_ROLL, step);
         return walk.walk(listed, this::isTrusted, named -> fetch(parents, kin, named, urgent))
                 .thenApply(_ -> walk.lostFiles());
     }

@@ -1,19 +1,11 @@
 package clickledger.cluster.files;
 
 import clickledger.cluster.files.offload.OffloadTier;
-import clickledger.cluster.machine.Disk;
-import clickledger.cluster.machine.UnreadableException;
-import clickledger.core.io.CheckpointPart;
-import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
-import clickledger.core.replica.Refusal;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +54,7 @@ public final class OffloadedFiles {
         }
         List<FileRef> covered =
                 folder.listedFiles().stream().filter(this::covers).toList();
-        Optional<FileRef> file = NamedFile.find(this::namedBy, covered, name)
+        Optional<FileRef> file = NamedFile.find(folder::namedByIfSound, covered, name)
                 .filter(this::contains)
                 .map(NamedFile::file);
         if (found.size() >= MAX_REMEMBERED) {
@@ -72,104 +64,13 @@ public final class OffloadedFiles {
         return file;
     }
 
-    /** The replica's store, which reads from the buckets what it no longer has. */
-    Disk.Store over(Disk.Store local) {
+    /** One that a reader has asked for before. It doesn't wait. */
+    @Nullable
+    FileRef found(String name) {
+        return found.get(name);
+    }
+
+    void forgetFound() {
         found.clear();
-        return tier == null || (!isInUse() && tier.known().isEmpty()) ? local : new TieredStore(local);
-    }
-
-    private List<FileRef> namedBy(FileRef part) {
-        try {
-            return folder.disk()
-                    .read(folder.pathOf(part.name()))
-                    .map(content -> CheckpointPart.namedIn(part.name(), content))
-                    .orElse(List.of());
-        } catch (DamagedFileException | UnreadableException _) {
-            return List.of();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private final class TieredStore implements Disk.Store {
-        private final Disk.Store local;
-
-        TieredStore(Disk.Store local) {
-            this.local = local;
-        }
-
-        @Override
-        public void read(String name, long position, byte[] into, int offset, int length) {
-            FileRef file = found.get(name);
-            if (file == null) {
-                try {
-                    local.read(name, position, into, offset, length);
-                    return;
-                } catch (DamagedFileException | Refusal absence) {
-                    file = find(name).orElseThrow(() -> absence);
-                }
-            }
-            tier().reader().read(folder.shard(), file, position, into, offset, length);
-        }
-
-        @Override
-        public FileRef measure(String name) {
-            return local.measure(name);
-        }
-
-        @Override
-        public boolean exists(String name) {
-            return local.exists(name) || find(name).isPresent();
-        }
-
-        @Override
-        public Sink create(String name) {
-            return local.create(name);
-        }
-
-        @Override
-        public Sink createUncached(String name) {
-            return local.createUncached(name);
-        }
-
-        @Override
-        public boolean link(String name, String path) {
-            return local.link(name, path);
-        }
-
-        @Override
-        public List<String> list() {
-            return local.list();
-        }
-
-        @Override
-        public List<String> listWorkingFiles(String prefix) {
-            return local.listWorkingFiles(prefix);
-        }
-
-        @Override
-        public void keepForEver(String name) {
-            local.keepForEver(name);
-        }
-
-        @Override
-        public void delete(String name) {
-            local.delete(name);
-        }
-
-        @Override
-        public void forget(String name) {
-            local.forget(name);
-        }
-
-        @Override
-        public OptionalLong oldestRead() {
-            return local.oldestRead();
-        }
-
-        @Override
-        public void close() {
-            local.close();
-        }
     }
 }

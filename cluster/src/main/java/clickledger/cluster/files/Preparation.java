@@ -6,13 +6,16 @@ import clickledger.core.clicks.archive.ArchiveNames;
 import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,10 +39,20 @@ public final class Preparation {
     private final FileStore store;
     private final NodeLoop loop;
     private final Supplier<List<Integer>> voters;
+    private final Function<StoredCheckpoint, List<FileRef>> oldFiles;
     private final FileWalk walk;
 
-    /** The {@code voters} are the nodes that its own log takes for the shard's voters */
-    public Preparation(FileSet files, FileCopier copier, Supplier<List<Integer>> voters) {
+    /**
+     * @param voters the nodes that its own log takes for the shard's voters
+     * @param oldFiles as {@link Replica.Factory#oldFiles}
+     */
+    public Preparation(
+            FileSet files,
+            FileCopier copier,
+            Supplier<List<Integer>> voters,
+            Function<StoredCheckpoint, List<FileRef>> oldFiles) {
+        this.oldFiles = oldFiles;
+        files.old().preparing();
         this.files = files;
         this.copier = copier;
         this.voters = voters;
@@ -60,6 +73,7 @@ public final class Preparation {
      */
     public CompletableFuture<Done> survey() {
         walk.skipped = FileWalk.unsampledOldParts(folder.listedFiles());
+        walk.deferred = awaitedOfOwn();
         return walk.walk(
                         folder.listedFiles(),
                         named -> !files.isSuspect(named.file())
@@ -79,7 +93,9 @@ public final class Preparation {
         StoredCheckpoint own = folder.checkpoint();
         List<FileRef> listed = folder.listedFiles();
         List<String> suspects = files.suspects();
-        return loop.blocking(() -> oldPartsWithout(suspects, listed))
+        walk.deferred = awaitedOfOwn();
+        return fetchWanted()
+                .thenCompose(_ -> loop.blocking(() -> oldPartsWithout(suspects, listed)))
                 .thenCompose(unsuspected -> {
                     walk.skipped = unsuspected;
                     return fetchDamaged(listed, new HashSet<>(suspects), repaired);
@@ -88,14 +104,43 @@ public final class Preparation {
                         _ -> own == null || walk.lost.isEmpty() ? Steps.done() : rebuild(own, rebuilder, repaired));
     }
 
-    /** If it {@code waitsForRoom}, it leaves {@code disk.reserve} alone while it is no voter */
+    /**
+     * A replica that has no checkpoint takes one without its old files, and so does one that lacks them already. If it {@code
+     * waitsForRoom}, it leaves {@code disk.reserve} alone while it is no voter.
+     */
     public CheckpointCopy copy(boolean waitsForRoom) {
-        return new CheckpointCopy(files, copier, walk, voters, waitsForRoom);
+        boolean defers = (folder.checkpoint() == null || folder.lacksOldFiles())
+                && copier.services().peers().directory().allows(FormatGate.RECENT_DAYS_FIRST);
+        return new CheckpointCopy(
+                files,
+                copier,
+                walk,
+                voters,
+                waitsForRoom,
+                offered -> defers ? Set.copyOf(oldFiles.apply(offered)) : Set.of());
     }
 
     /** The replica starts with what there is. */
     public void finish() {
+        Set<FileRef> awaited = awaitedOfOwn();
+        files.old()
+                .started(folder.listedFiles().stream().filter(awaited::contains).toList());
         files.started(walk.lost, walk.unseen());
+    }
+
+    private Set<FileRef> awaitedOfOwn() {
+        StoredCheckpoint own = folder.checkpoint();
+        return own != null && folder.lacksOldFiles() ? Set.copyOf(oldFiles.apply(own)) : Set.of();
+    }
+
+    /** A read on the replica's loop ends the run, and with it the fetch that it has asked for. */
+    private CompletableFuture<Done> fetchWanted() {
+        return Steps.drain(
+                new ArrayDeque<>(files.old().wanted()),
+                named -> loop.blocking(() -> walk.isDeferred(named))
+                        .thenCompose(
+                                lacks -> lacks ? copier.copyOld(named.file()).thenApply(_ -> Done.DONE) : Steps.done())
+                        .thenRun(() -> files.old().tried(named)));
     }
 
     private CompletableFuture<Done> fetchDamaged(List<FileRef> listed, Set<String> unmet, Consumer<String> repaired) {

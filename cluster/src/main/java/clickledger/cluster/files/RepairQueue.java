@@ -93,7 +93,7 @@ final class RepairQueue {
     }
 
     private CompletableFuture<?> verify(NamedFile named, Pacer.Pace pace, boolean mayRestart) {
-        if (files.offloaded().contains(named)) {
+        if (files.isElsewhere(named)) {
             return settle(named);
         }
         return isIntact(named.file(), pace)
@@ -134,9 +134,7 @@ final class RepairQueue {
         return run.blocking(() -> NamedFile.find(
                         run.store, folder.listedFiles(), named.file().name()))
                 .thenCompose(found -> {
-                    if (found.isEmpty()
-                            || !found.get().file().equals(named.file())
-                            || files.offloaded().contains(found.get())) {
+                    if (found.isEmpty() || !found.get().file().equals(named.file()) || files.isElsewhere(found.get())) {
                         return settle(named);
                     }
                     return repair(found.get(), false)
@@ -192,10 +190,12 @@ final class RepairQueue {
 
     /** Notes and gives what is absent. A part that can't be read counts as absent. */
     private CompletableFuture<List<FileRef>> look(FileRef listed) {
+        // First, since its files may come meanwhile.
+        boolean isElsewhere = files.areElsewhere(listed);
         return run.namedBy(listed)
                 .thenCompose(named -> loop.blocking(() -> named.isEmpty() || !folder.hasSizeOf(listed)
                         ? List.of(listed)
-                        : folder.absentAmong(files.offloaded().covers(listed) ? List.of() : named.get())))
+                        : folder.absentAmong(isElsewhere ? List.of() : named.get())))
                 .thenApply(absent -> {
                     // A newer checkpoint may have retired it meanwhile, and a new part may name the same file.
                     List<FileRef> wanted =

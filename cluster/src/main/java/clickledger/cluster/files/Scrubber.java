@@ -138,7 +138,7 @@ final class Scrubber {
     /** Gives the files that it names. A part is read twice, since only the first reading goes past the cache. */
     private CompletableFuture<List<FileRef>> checkListed(FileRef listed) {
         return checkOrWarn(new NamedFile(listed, listed)).thenCompose(_ -> {
-            if (!CheckpointPart.isPart(listed) || run.files.offloaded().covers(listed)) {
+            if (!CheckpointPart.isPart(listed) || run.files.areElsewhere(listed)) {
                 return CompletableFuture.completedFuture(List.of());
             }
             CompletableFuture<List<FileRef>> named = pace.apply(Math.toIntExact(listed.sizeBytes()))

@@ -3,6 +3,7 @@ package clickledger.cluster.files;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.cluster.machine.UnreadableException;
+import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
@@ -40,6 +41,7 @@ public final class ShardFolder {
     private volatile @Nullable Outvoted outvoted;
     private volatile SequencedSet<String> copied = new LinkedHashSet<>();
     private volatile boolean damaged;
+    private volatile boolean lacksOldFiles;
 
     public ShardFolder(Disk disk, ShardId shard) {
         this.disk = disk;
@@ -87,6 +89,7 @@ public final class ShardFolder {
     public synchronized void load() throws IOException {
         checkpoint = null;
         damaged = false;
+        lacksOldFiles = disk.exists(lackingPath());
         try {
             StoredCheckpoint found = usable().orElse(null);
             // First, since other threads offer the checkpoint as soon as it is set.
@@ -162,6 +165,39 @@ public final class ShardFolder {
 
     private String copiedPath() {
         return shard + "/copied";
+    }
+
+    /** Whether it has taken a checkpoint without the old files, and has yet to see that they have all come. It doesn't wait. */
+    public boolean lacksOldFiles() {
+        return lacksOldFiles;
+    }
+
+    /** Before such a checkpoint is stored, and after the last file. */
+    synchronized Done setLacksOldFiles(boolean lacks) throws IOException {
+        if (lacks) {
+            disk.replace(lackingPath(), new byte[0]);
+        } else {
+            disk.delete(lackingPath());
+        }
+        lacksOldFiles = lacks;
+        return Done.DONE;
+    }
+
+    private String lackingPath() {
+        return shard + "/lacks-old-files";
+    }
+
+    /** The files that a part names, or none if it is absent or damaged. */
+    List<FileRef> namedByIfSound(FileRef part) {
+        try {
+            return disk.read(pathOf(part.name()))
+                    .map(content -> CheckpointPart.namedIn(part.name(), content))
+                    .orElse(List.of());
+        } catch (DamagedFileException | UnreadableException _) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Whether the last {@link #load} met a damaged checkpoint. It doesn't wait. */
@@ -409,6 +445,7 @@ public final class ShardFolder {
         disk.delete(copiedPath());
         copied = new LinkedHashSet<>();
         disk.delete(shard + "/scrubbed");
+        setLacksOldFiles(false);
         new ColdProgress(disk, shard).delete();
         disk.delete(filesOf(shard));
         disk.delete(new ParentMark(this).path());

@@ -13,6 +13,7 @@ import clickledger.raft.Base;
 import clickledger.raft.MemberId;
 import clickledger.raft.Voters;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,14 +35,22 @@ public final class Membership {
     /** For how long a learner gets entries after it last applied. */
     private static final long LEARNING_MS = 10_000;
 
+    /** A voter that is silent for less may only be restarting, and have the copy of the old days that its successor lacks. */
+    private static final long GONE_MS = 60_000;
+
     private final RaftMember member;
     private final Leadership leadership;
     private final NodeLoop loop;
     private final Transport transport;
     private final IntPredicate serves;
+    private final Predicate<List<Integer>> keepOldDays;
     private final Predicate<Apply> knowsTheVoters;
     private final Map<Integer, Learner> learners = new TreeMap<>();
 
+    /** Since when each voter that is to go has been silent at every look, in this term. */
+    private final Map<MemberId, Long> silentSinceMs = new HashMap<>();
+
+    private long silenceTerm;
     private List<Integer> invited = List.of();
     private long invitedMs;
 
@@ -86,6 +95,7 @@ public final class Membership {
 
     /**
      * @param serves whether a node has said that its replica of this shard serves
+     * @param keepOldDays whether these nodes are known to have the old files, which a voter may lack
      * @param knowsTheVoters whether an applicant's marks show each run of the voters that this node knows
      */
     public Membership(
@@ -93,9 +103,11 @@ public final class Membership {
             NodeLoop loop,
             Transport transport,
             IntPredicate serves,
+            Predicate<List<Integer>> keepOldDays,
             Predicate<Apply> knowsTheVoters) {
         this.knowsTheVoters = knowsTheVoters;
         this.serves = serves;
+        this.keepOldDays = keepOldDays;
         this.member = member;
         this.loop = loop;
         this.transport = transport;
@@ -176,6 +188,7 @@ public final class Membership {
         invited.forEach(node -> transport.send(node, new Invite(member.shard())));
         List<Integer> surplus =
                 nodes.stream().filter(node -> !wanted.contains(node)).toList();
+        noteSilence(surplus);
         boolean grown = invited.isEmpty() && member.log().hasSettledVoters();
         if (grown && !surplus.isEmpty()) {
             removeOne(surplus, wanted);
@@ -185,7 +198,8 @@ public final class Membership {
 
     /**
      * Takes a voter that is down first. The leader goes last, after passing its lead on. A newcomer votes once it has the log, and
-     * may still lack files, so no live copy goes before those that stay serve. One that is sick counts as down.
+     * may still lack files, so no live copy goes before those that stay serve. One that is sick counts as down. Until all that stay have the old
+     * files too, only a voter that has long been silent goes, so that the shard can again do without one more.
      */
     private void removeOne(List<Integer> surplus, List<Integer> wanted) {
         Voters voters = member.log().voters();
@@ -195,12 +209,28 @@ public final class Membership {
         if (!whole && voters.current().stream().allMatch(voter -> wanted.contains(voter.node()) || mayAnswer(voter))) {
             return;
         }
+        if (!keepOldDays.test(wanted)) {
+            voters.current().stream()
+                    .filter(voter -> loop.elapsedMs() - silentSinceMs.getOrDefault(voter, loop.elapsedMs()) >= GONE_MS)
+                    .findFirst()
+                    .ifPresent(voter -> change(without(voters, voter.node())));
+            return;
+        }
         voters.current().stream()
                 .filter(voter -> surplus.contains(voter.node()) && !voter.equals(member.self()))
                 .min(Comparator.comparing(this::mayAnswer).thenComparing(leadership::stores))
                 .ifPresentOrElse(
                         voter -> change(without(voters, voter.node())),
                         () -> leadership.successors(0).stream().findFirst().ifPresent(leadership::transfer));
+    }
+
+    private void noteSilence(List<Integer> surplus) {
+        List<MemberId> silent = member.log().voters().current().stream()
+                .filter(voter -> surplus.contains(voter.node()) && !mayAnswer(voter))
+                .toList();
+        silentSinceMs.keySet().retainAll(silenceTerm == member.status().term() ? silent : List.of());
+        silenceTerm = member.status().term();
+        silent.forEach(voter -> silentSinceMs.putIfAbsent(voter, loop.elapsedMs()));
     }
 
     /** It makes no change that would leave too few voters that are known to store entries. */

@@ -153,7 +153,8 @@ final class DutyKeeper {
                 now == Duty.STORING,
                 now == Duty.WARMING,
                 false,
-                now == Duty.BUILDING);
+                now == Duty.BUILDING,
+                report.lacksOldFiles());
     }
 
     /** Answers {@link Compute}. */

@@ -14,6 +14,7 @@ import java.util.List;
  * @param repairedFiles how many missing or damaged files have been replaced
  * @param damagedFiles those that no other replica has given yet, as {@code shard/name}
  * @param checksFiles whether a replica has yet to see that all its old files are there
+ * @param oldBytesLeft what its new replicas have yet to copy of the old days
  */
 @Format("host.report")
 public record HostReport(
@@ -27,7 +28,8 @@ public record HostReport(
         List<Mended> mends,
         List<Halt> halts,
         @Since(2) boolean checksFiles,
-        @Since(2) boolean coldDiskHangs) {
+        @Since(2) boolean coldDiskHangs,
+        @Since(5) long oldBytesLeft) {
 
     /**
      * How often one replica has mended one kind of state, in all of the node's runs.

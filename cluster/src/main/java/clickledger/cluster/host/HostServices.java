@@ -58,9 +58,9 @@ record HostServices(
         return peers.directory().shardMap().orElseGet(config.spec()::initialMap);
     }
 
-    /** Those of the shard's voters that should lead it, for being near a majority. In one site all are. */
+    /** Those of the shard's voters that should lead it, for being near a majority. In one site all are. One that lacks old files is the last resort. */
     List<Integer> nearVoters(ShardId shard, List<Integer> voters) {
-        return peers.roundTrips()
+        List<Integer> near = peers.roundTrips()
                 .nearestToMajority(
                         voters,
                         node -> {
@@ -68,6 +68,11 @@ record HostServices(
                             return report != null && report.serving();
                         },
                         node -> !peers.avoided().contains(node));
+        return near.stream().anyMatch(node -> peers.hasOldFiles(node, shard))
+                ? near.stream()
+                        .filter(node -> !peers.lacksOldFiles(node, shard))
+                        .toList()
+                : near;
     }
 
     int self() {

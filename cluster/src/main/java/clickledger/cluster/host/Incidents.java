@@ -47,6 +47,7 @@ final class Incidents {
                 mends,
                 halts,
                 isUnverified,
-                coldDiskHangs);
+                coldDiskHangs,
+                all.stream().mapToLong(files -> files.old().leftBytes()).sum());
     }
 }

@@ -256,6 +256,11 @@ record InstanceContext(ReplicaInstance instance, HostServices services, Replica.
     }
 
     @Override
+    public boolean lacksOldFiles(int node, ShardId of) {
+        return services.shards().lacksOldFiles(node, of);
+    }
+
+    @Override
     public void mended(Derived kind, String detail) {
         services.mends().add(instance.shard, kind, detail);
     }

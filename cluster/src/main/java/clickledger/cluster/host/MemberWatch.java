@@ -78,6 +78,7 @@ final class MemberWatch {
                 services.loop(),
                 services.transport(),
                 node -> services.shards().servingNodes(keeper.shard).contains(node),
+                keeper::areOldDaysSafeWith,
                 apply -> services.identity()
                         .knowsTheVoters(keeper.shard, apply.member().node(), apply.marks()));
         nextTrimMs = services.nowMs();

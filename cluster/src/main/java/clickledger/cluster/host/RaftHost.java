@@ -4,10 +4,12 @@ import clickledger.cluster.aside.Quarantine;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.cluster.config.Setting;
+import clickledger.cluster.files.CopyLanes;
 import clickledger.cluster.files.DiskSpace;
 import clickledger.cluster.files.DiskUse;
 import clickledger.cluster.files.FileServices;
 import clickledger.cluster.files.FileSource;
+import clickledger.cluster.files.OldFiles;
 import clickledger.cluster.files.ShardFolder;
 import clickledger.cluster.files.offload.OffloadTier;
 import clickledger.cluster.group.FoundGroup;
@@ -142,6 +144,7 @@ public final class RaftHost implements ReplicaHost {
                         space,
                         offload,
                         copies,
+                        new CopyLanes(),
                         health::noteCopyFrom,
                         new Pacer(machine.loop(), config.settings().get(Setting.SCRUB_RATE)),
                         new HashMap<>()),
@@ -162,6 +165,12 @@ public final class RaftHost implements ReplicaHost {
     public Optional<FileRef> offloaded(ShardId shard, String name) {
         return Optional.ofNullable(keepers.get(shard))
                 .flatMap(keeper -> keeper.files().offloaded().find(name));
+    }
+
+    /** Nothing if the shard has no replica here. */
+    public Optional<OldFiles> oldFiles(ShardId shard) {
+        return Optional.ofNullable(keepers.get(shard))
+                .map(keeper -> keeper.files().old());
     }
 
     @Override

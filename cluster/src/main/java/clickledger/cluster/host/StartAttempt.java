@@ -66,7 +66,12 @@ final class StartAttempt {
         loop = services.loop();
         folder = files.folder();
         copier = new FileCopier(services.files(), folder, store, pace);
-        preparation = new Preparation(files, copier, () -> member.status().voterNodes());
+        preparation = new Preparation(
+                files,
+                copier,
+                () -> member.status().voterNodes(),
+                checkpoint ->
+                        OldDays.filesOf(checkpoint, factory, services.config().spec(), member.shard()));
     }
 
     /** Reads the checkpoint, and says whether a copy was left unfinished. Without one, a log that was never trimmed is enough. */
@@ -161,6 +166,7 @@ final class StartAttempt {
         boolean dropsNothing =
                 !isOfOtherHistory && member.log().has(next.index(), next.base().term());
         return (dropsNothing ? Steps.done() : keepWhatIsNotIn(next))
+                .thenCompose(_ -> requireNonNull(copy).noteOldFiles())
                 .thenCompose(_ -> copier.noteCopied(() -> partsOf(next)))
                 .thenCompose(_ -> loop.blocking(() -> {
                     folder.writeCheckpoint(next);

@@ -174,6 +174,8 @@ public final class Life {
             }
             case State.ConfirmingLoss(Copy copy, long _) when yes -> enter(new State.Installing(copy));
             case State.ConfirmingLoss(Copy copy, long _) -> copy(copy.nextRound());
+            case State.Leaving _ when goal == Goal.LEAVE && !isInvited() -> enter(new State.Resting(MAX_PAUSE_MS));
+            case State.Leaving _ -> enter(new State.Finished());
             default -> throw new IllegalStateException(state + " has asked nothing");
         }
     }

@@ -78,7 +78,7 @@ public sealed interface State {
     /** Finds out whether a replica that has no room for a log is {@link Event.Unwanted}. */
     record AskingToLeave() implements State {}
 
-    /** Gives up the folder and the logs. */
+    /** Gives up the folder and the logs. It ends with an {@link Event.Answer} instead while the voters may need its old files. */
     record Leaving() implements State {}
 
     /** Nothing touches the folder any more. No step. */

@@ -182,6 +182,18 @@ public final class Peers {
         return replicas == null || !isUp(node) ? null : replicas.byShard().get(shard);
     }
 
+    /** Whether that node has last said that its replica serves, and has copied its old files. */
+    public boolean hasOldFiles(int node, ShardId shard) {
+        ReplicaReport report = replica(node, shard);
+        return report != null && report.hasOldFiles();
+    }
+
+    /** Whether it has last said that it has yet to. Neither holds for a node that is down. */
+    public boolean lacksOldFiles(int node, ShardId shard) {
+        ReplicaReport report = replica(node, shard);
+        return report != null && report.lacksOldFiles();
+    }
+
     /** Each {@link #replica} of the shard, by node. */
     public Map<Integer, ReplicaReport> replicas(ShardId shard) {
         Map<Integer, ReplicaReport> reports = new LinkedHashMap<>();

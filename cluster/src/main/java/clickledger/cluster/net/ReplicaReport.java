@@ -12,6 +12,7 @@ import java.util.List;
  * @param voters the nodes that vote in its group, as far as it knows
  * @param failing whether it has failed more than once since it last served, or has not served for ten minutes, so that nobody should wait for its start
  * @param building see {@link Duty#BUILDING}
+ * @param lacksOldFiles whether it has begun with the recent days, and has yet to copy the rest
  */
 public record ReplicaReport(
         ShardId shard,
@@ -23,11 +24,12 @@ public record ReplicaReport(
         @Since(3) boolean storing,
         @Since(3) boolean warming,
         @Since(4) boolean failing,
-        @Since(5) boolean building) {
+        @Since(5) boolean building,
+        @Since(5) boolean lacksOldFiles) {
 
     public ReplicaReport(
             ShardId shard, boolean serving, boolean leading, long term, long appliedIndex, List<Integer> voters) {
-        this(shard, serving, leading, term, appliedIndex, voters, false, false, false, false);
+        this(shard, serving, leading, term, appliedIndex, voters, false, false, false, false, false);
     }
 
     public Duty duty() {
@@ -44,15 +46,27 @@ public record ReplicaReport(
         return serving && duty() == Duty.COMPUTING;
     }
 
+    public boolean hasOldFiles() {
+        return serving && !lacksOldFiles;
+    }
+
     public ReplicaReport notServing() {
-        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, failing, building);
+        return new ReplicaReport(
+                shard, false, false, term, appliedIndex, voters, storing, warming, failing, building, lacksOldFiles);
     }
 
     public ReplicaReport asBuilding() {
-        return new ReplicaReport(shard, serving, false, term, appliedIndex, voters, false, false, failing, true);
+        return new ReplicaReport(
+                shard, serving, false, term, appliedIndex, voters, false, false, failing, true, lacksOldFiles);
     }
 
     public ReplicaReport asFailing() {
-        return new ReplicaReport(shard, false, false, term, appliedIndex, voters, storing, warming, true, building);
+        return new ReplicaReport(
+                shard, false, false, term, appliedIndex, voters, storing, warming, true, building, lacksOldFiles);
+    }
+
+    public ReplicaReport lackingOldFiles() {
+        return new ReplicaReport(
+                shard, serving, leading, term, appliedIndex, voters, storing, warming, failing, building, true);
     }
 }

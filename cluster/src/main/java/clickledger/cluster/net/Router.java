@@ -159,6 +159,11 @@ public final class Router implements Shards {
         return nodesWhere(shard, ReplicaReport::computes);
     }
 
+    @Override
+    public boolean lacksOldFiles(int node, ShardId shard) {
+        return peers.lacksOldFiles(node, shard);
+    }
+
     private List<Integer> nodesWhere(ShardId shard, Predicate<ReplicaReport> wanted) {
         return peers.replicas(shard).entrySet().stream()
                 .filter(replica -> wanted.test(replica.getValue()))

@@ -106,7 +106,7 @@ class RaftMemberTest {
         group.getLast().notVouchedForBy.add(leader.self());
         loop.runFor(1000);
         MemberId gone = new MemberId(3, 99);
-        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> true);
+        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> true, _ -> true);
         for (int i = 0; i < 2; i++) {
             assertThat(loop.await(membership.judge(new Membership.Apply(gone, null, null)))
                             .standing())
@@ -131,7 +131,7 @@ class RaftMemberTest {
         group.set(2, new TestMember(newcomer, VOTERS, loop, group));
         loop.runFor(1000);
         AtomicBoolean knows = new AtomicBoolean();
-        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> knows.get());
+        Membership membership = new Membership(leader.raft, loop, leader, _ -> true, _ -> true, _ -> knows.get());
         Membership.Apply apply = new Membership.Apply(newcomer, null, List.of());
         for (int i = 0; i < 5; i++) {
             loop.await(membership.judge(apply));

@@ -48,6 +48,7 @@ public final class SimulatedDisk implements Disk {
     private int tearBytes = SECTOR_BYTES;
     private long freeBytes = FREE_BYTES;
     private Predicate<String> failsRead = _ -> false;
+    private String hangingPath;
     private double readErrorRate;
     private double passingErrorRate;
 
@@ -167,6 +168,11 @@ public final class SimulatedDisk implements Disk {
     /** Asking for its size then ends as it does for a caller that doesn't wait for a cold disk. */
     public void setHanging(String path, boolean hanging) {
         files.get(path).hanging = hanging;
+    }
+
+    /** The same for one path, whether there is such a file or not. Null ends it. */
+    public void hangAt(String path) {
+        hangingPath = path;
     }
 
     /** Makes the file a link to a name without a checksum. */
@@ -426,7 +432,7 @@ public final class SimulatedDisk implements Disk {
     public long sizeBytes(String path) {
         requirePower();
         SimulatedFile file = files.get(path);
-        if (file != null && file.hanging) {
+        if ((file != null && file.hanging) || path.equals(hangingPath)) {
             throw new UncheckedIOException(new ColdCalls.NoAnswerException());
         }
         return file == null || file.dangling ? -1 : file.size;

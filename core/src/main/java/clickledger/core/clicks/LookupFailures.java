@@ -17,6 +17,10 @@ final class LookupFailures {
                     "cannot look up a click_id that was sent with this item until " + damage.file()
                             + " is put back from a backup; no replica in reach has a sound copy");
         }
+        if (Refusal.unwrap(failure) instanceof Refusal refusal && refusal.code() == Refusal.Code.OVERLOADED) {
+            // The file has yet to be copied, and a restart would not bring it sooner.
+            return refusal;
+        }
         context.loop().orStop(CompletableFuture.failedFuture(failure));
         return Proposer.cannotLookUp(context);
     }

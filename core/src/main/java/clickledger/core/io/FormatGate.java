@@ -31,6 +31,9 @@ public enum FormatGate {
     /** A leader logs when its verdicts' ids last had one. Until then each replica asks the old histories as it applies them. */
     LULLS(5),
 
+    /** A new replica votes and serves before it has the old files, and says so. Until then it copies them first. */
+    RECENT_DAYS_FIRST(5),
+
     /** Traffic goes round a bad link, through a third node. Until then it waits for the link. */
     DETOURS(5),
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface Replica {
     /** Builds replicas. It is called on the loop, again after each failure and each catch-up by files. */
     interface Factory {
-        /** The checkpoint's files are present. The store may hold others too, which the replica keeps or deletes. */
+        /** The checkpoint's files are present, but perhaps for the {@link #oldFiles}. The store may hold others too, which the replica keeps or deletes. */
         Replica open(ReplicaContext context, @Nullable Checkpoint checkpoint);
 
         /** Says, again and again, how many replicas of its kind the node runs. It must not wait. */
@@ -35,6 +35,15 @@ public interface Replica {
          * @throws clickledger.core.io.FormatException if the checkpoint can't be decoded, or contradicts itself
          */
         default List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
+            return List.of();
+        }
+
+        /**
+         * Those of a checkpoint's list that a replica can open, apply today's entries and seal the open days without. A part among them
+         * is needed, and stands for the files that it names, but for the verdicts that may wait for a backfill. They stay old, and every replica has the same. A read of one that has yet
+         * to be copied fails with {@link Refusal.Code#OVERLOADED}.
+         */
+        default List<FileRef> oldFiles(ClusterSpec spec, ShardId shard, Checkpoint checkpoint) {
             return List.of();
         }
 

@@ -72,6 +72,11 @@ public interface Shards {
         return false;
     }
 
+    /** Whether that node's replica has yet to copy its old files, so that work on those is better done elsewhere. Only a hint too. */
+    default boolean lacksOldFiles(int node, ShardId shard) {
+        return false;
+    }
+
     /** The serving nodes in the order in which to try them. Different turns begin at different nodes, and avoided ones come last. */
     default List<Integer> servingNodesInTurn(ShardId shard, int turn) {
         List<Integer> nodes = new ArrayList<>(servingNodes(shard));

@@ -29,7 +29,7 @@ public final class RecountNodes {
         this.recounted = recounted;
     }
 
-    /** The shard's serving nodes, in the order in which to try them. Avoided ones come last. */
+    /** The shard's serving nodes, in the order in which to try them. Avoided ones come last, but for those that lack old files. */
     public List<Integer> inTurn(ShardId shard) {
         Map<ShardId, List<Integer>> fit = new HashMap<>();
         recounted.forEach(each -> fit.put(
@@ -39,13 +39,13 @@ public final class RecountNodes {
             homes = new Homes(fit, this::serving);
         }
         List<Integer> nodes = from(homes.of(shard), serving(shard));
-        nodes.sort(Comparator.comparing(shards::isAvoided));
+        nodes.sort(wholeFirst(shard).thenComparing(shards::isAvoided));
         return nodes;
     }
 
     /**
      * The serving nodes that should recount the shard all day. They have its notes, its indexes and the day's work, so they depend on the
-     * voters alone, and neither on who leads nor on who is slow. Another voter stands in for one that doesn't serve.
+     * voters alone, and neither on who leads nor on who is slow. Another voter stands in for one that doesn't serve, or lacks old files.
      */
     List<Integer> followers(ShardId shard) {
         Map<ShardId, List<Integer>> voters = new HashMap<>();
@@ -61,6 +61,7 @@ public final class RecountNodes {
         return Stream.concat(Stream.of(firstFollowers.of(shard), secondFollowers.of(shard)), voters(shard).stream())
                 .distinct()
                 .filter(shards.servingNodes(shard)::contains)
+                .sorted(wholeFirst(shard))
                 .limit(FOLLOWERS)
                 .toList();
     }
@@ -68,10 +69,15 @@ public final class RecountNodes {
     /** The order in which to ask for a quick recount. */
     List<Integer> followersFirst(ShardId shard) {
         return Stream.concat(
-                        followers(shard).stream().sorted(Comparator.comparing(shards::isAvoided)),
+                        followers(shard).stream().sorted(wholeFirst(shard).thenComparing(shards::isAvoided)),
                         inTurn(shard).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** A node's first recount reads all the old days, to index them. */
+    private Comparator<Integer> wholeFirst(ShardId shard) {
+        return Comparator.comparing(node -> shards.lacksOldFiles(node, shard));
     }
 
     private List<Integer> voters(ShardId shard) {

@@ -349,7 +349,7 @@ public final class NodeRoutes {
         boolean served = heard.stream()
                 .filter(view -> target.nodes().contains(view.member().id()) && view.state() != Peers.State.DOWN)
                 .allMatch(view -> view.replicas().stream()
-                        .anyMatch(replica -> replica.shard().equals(target.shard()) && replica.serving()));
+                        .anyMatch(replica -> replica.shard().equals(target.shard()) && replica.hasOldFiles()));
         return new ShardPlace(
                 target.shard().toString(),
                 voters,

@@ -15,6 +15,7 @@ public interface LocalArchives {
 
     Path file(ShardId shard, String name);
 
+    /** Or only on other replicas, since this one has yet to copy it. */
     default boolean isOnlyInBuckets(ShardId shard, String name) {
         return false;
     }

@@ -75,6 +75,16 @@ public final class AwaitedFiles {
                 .forEach(named -> excuses.add(new Excuse(member, named)));
     }
 
+    /** For an old file, which a replica gives up at once if every other voter lacks it. */
+    boolean excuseIfNobodyHas(Member member, FileRef file) {
+        boolean isLost = world.group(member.shard()).members().stream()
+                .noneMatch(voter -> voter.disk().has(file));
+        if (isLost) {
+            excuses.add(new Excuse(member, file));
+        }
+        return isLost;
+    }
+
     /** What the excused files name, since they can't be read where they are absent. */
     Map<FileRef, List<FileRef>> parts() {
         return parts;

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -100,6 +102,24 @@ public final class Disk {
             return false;
         }
         return disk.get().sizeBytes(pathOf(file.name())) == file.sizeBytes() && (int) crc.getValue() == file.crc32c();
+    }
+
+    /** Whether it has noted that it does without the old files for now. */
+    public boolean lacksOldFiles() {
+        return disk.get().exists(shard + "/lacks-old-files");
+    }
+
+    /** Those of the checkpoint that it has yet to copy, by that note. Nothing stands under their names, and no part is among them. */
+    Set<FileRef> yetToCopy(World world) {
+        Checkpoint checkpoint = lacksOldFiles() ? checkpoint() : null;
+        return checkpoint == null
+                ? Set.of()
+                : world.replicas().oldFiles(world.spec(), shard, checkpoint).stream()
+                        .flatMap(old -> CheckpointPart.isPart(old)
+                                ? CheckpointPart.namedByIfSound(files(), old).orElse(List.of()).stream()
+                                : Stream.of(old))
+                        .filter(file -> !disk.get().exists(pathOf(file.name())))
+                        .collect(Collectors.toSet());
     }
 
     /** Whether there is a checkpoint, and all its files are sound. */

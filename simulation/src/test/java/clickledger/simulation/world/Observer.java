@@ -101,6 +101,11 @@ class Observer implements Replica {
             }
 
             @Override
+            public List<FileRef> oldFiles(ClusterSpec spec, ShardId shard, Checkpoint checkpoint) {
+                return real.oldFiles(spec, shard, checkpoint);
+            }
+
+            @Override
             public Optional<StoringReplica.Opener> storing(ShardId shard) {
                 return real.storing(shard)
                         .map(opener ->

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -123,22 +124,40 @@ final class SteppingDisk {
     }
 
     private void changed(String method, String path) {
+        if (path.endsWith("/lacks-old-files") && method.equals("delete")) {
+            checkOldFilesHaveCome(shardOf(path));
+        }
         if (path.endsWith("/checkpoint") || path.endsWith("/copying")) {
             ShardId shard = shardOf(path);
             Map<String, FileRef> before = checkpointed.remove(shard);
             if (method.equals("replace")) {
                 judgeAbsentFiles(shard);
+                Set<FileRef> yetToCopy = folder(shard).yetToCopy(program.node().world());
                 for (FileRef file : named(shard).values()) {
                     boolean known = before != null && file.equals(before.get(file.name()));
                     program.scheduler()
                             .check(
                                     known
+                                            || yetToCopy.contains(file)
                                             || folder(shard).has(file)
                                             || awaited().mayLack(member(shard), file),
                                     Invariant.CHECKPOINT_IS_WHOLE,
                                     () -> "a checkpoint names the absent " + file);
                 }
             }
+        }
+    }
+
+    /** It may give up on a file that a fault has taken from another node. */
+    private void checkOldFilesHaveCome(ShardId shard) {
+        for (FileRef file : program.node().mayHoldDamage()
+                ? List.<FileRef>of()
+                : folder(shard).absentFiles()) {
+            program.scheduler()
+                    .check(
+                            awaited().mayLack(member(shard), file) || awaited().excuseIfNobodyHas(member(shard), file),
+                            Invariant.CHECKPOINT_IS_WHOLE,
+                            () -> shard + " says that it has its old files, and lacks " + file);
         }
     }
 

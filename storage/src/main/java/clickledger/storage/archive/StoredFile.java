@@ -6,6 +6,7 @@ import clickledger.blocks.ByteReader;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
+import clickledger.core.replica.Refusal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,7 +44,7 @@ class StoredFile {
     final <T> T parse(Parser<T> parser) {
         try {
             return parser.parse();
-        } catch (DamagedFileException e) {
+        } catch (DamagedFileException | Refusal e) {
             throw e;
         } catch (IOException | RuntimeException e) {
             throw damage("it can't be parsed: " + e);

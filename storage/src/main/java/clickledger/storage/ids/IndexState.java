@@ -73,6 +73,15 @@ record IndexState(Borders borders, long nextPosition, List<Segment> segments) {
         return Stored.parse(state).lines().stream().map(StoredSegment::locator).toList();
     }
 
+    static List<FileRef> filesBefore(byte[] state, long stampMs) {
+        Stored stored = Stored.parse(state);
+        return stored.lines().stream()
+                .filter(line -> line.info().number() < stored.borders().firstLive()
+                        && line.info().lastStampMs() < stampMs)
+                .map(StoredSegment::locator)
+                .toList();
+    }
+
     private record StoredSegment(SegmentInfo info, int newIds, FileRef locator) {}
 
     private record Stored(Borders borders, long nextPosition, List<StoredSegment> lines) {

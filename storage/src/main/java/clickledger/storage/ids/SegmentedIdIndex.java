@@ -152,6 +152,11 @@ public final class SegmentedIdIndex implements IdIndex {
         }
 
         @Override
+        public List<FileRef> filesBefore(byte[] state, long stampMs) {
+            return IndexState.filesBefore(state, stampMs);
+        }
+
+        @Override
         public long nextPosition(byte[] state) {
             return IndexState.nextPositionOf(state);
         }

@@ -44,6 +44,11 @@ public interface IdIndex extends AutoCloseable {
         /** The files that such a state needs. */
         List<FileRef> files(byte[] state);
 
+        /** Those of them that are of segments which end before the stamp, and have left the horizon. */
+        default List<FileRef> filesBefore(byte[] state, long stampMs) {
+            return List.of();
+        }
+
         /** The position that the next row gets after such a state. */
         long nextPosition(byte[] state);
 

@@ -5,6 +5,7 @@ import clickledger.core.io.MergeTiers;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.Checkpoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,6 +31,19 @@ public final class LedgerFiles {
                                 .map(RunSet.Saved::summary)
                                 .toList()))
                 .map(RunSet.Saved::file);
+    }
+
+    /** The runs and statements that no merge needs, and no close, even if the last one is done again. */
+    static List<FileRef> onlyForReads(ClusterSpec spec, Checkpoint checkpoint, LedgerLimits limits) {
+        List<Statements.Saved> written = LedgerCheckpoint.of(spec, checkpoint).statements().stream()
+                .takeWhile(statement -> statement.file() != null)
+                .toList();
+        int count = Math.max(0, written.size() - 2);
+        return Stream.concat(
+                        finalRuns(spec.firstPeriod() + count - 1, spec, checkpoint, limits, _ -> false)
+                                .limit(count == 0 ? 0 : Long.MAX_VALUE),
+                        written.stream().limit(count).map(statement -> Objects.requireNonNull(statement.file())))
+                .toList();
     }
 
     /** Those of a checkpoint that hold nothing of a later period. */

@@ -1,5 +1,6 @@
 package clickledger.core.ledger.shard;
 
+import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.CreditPostings;
 import clickledger.core.ledger.DeliverBatches;
@@ -79,6 +80,11 @@ public final class LedgerReplica implements Replica {
             @Override
             public List<StateDigest> digests(ShardId shard, Checkpoint checkpoint) {
                 return LedgerCheckpoint.digests(checkpoint);
+            }
+
+            @Override
+            public List<FileRef> oldFiles(ClusterSpec spec, ShardId shard, Checkpoint checkpoint) {
+                return LedgerFiles.onlyForReads(spec, checkpoint, limits);
             }
 
             @Override

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -120,14 +121,19 @@ final class Diagnosis {
                         || !details.hasLost(node.member().id()))
                 .forEach(node -> addNodeProblems(node, problems));
         // Shards that lack the same replicas are named together, or one dead node would fill a screen.
+        addByShard(this::shortfall, problems);
+        addByShard(shard -> OldDayCopies.of(shard, progress.nodes()).shortfall(), problems);
+        return problems;
+    }
+
+    private void addByShard(Function<ShardId, String> problem, List<String> problems) {
         withFenced(progress.shardMap().allShards()).stream()
-                .collect(Collectors.groupingBy(this::shortfall, TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(problem, TreeMap::new, Collectors.toList()))
                 .forEach((shortfall, shards) -> {
                     if (!shortfall.isEmpty()) {
                         problems.add(shortfall + ": " + listed(shards));
                     }
                 });
-        return problems;
     }
 
     private List<ShardId> withFenced(List<ShardId> ofMap) {
@@ -199,6 +205,9 @@ final class Diagnosis {
         }
         if (host.coldDiskHangs()) {
             problems.add(node + " gets no answer from its cold disk");
+        }
+        if (host.oldBytesLeft() > 0) {
+            problems.add(node + " has " + Math.ceilDiv(host.oldBytesLeft(), 1 << 20) + " MiB of old days left to copy");
         }
         if (host.checksFiles()) {
             problems.add(node + " is still checking that all its old files are there");

@@ -228,11 +228,20 @@ public record Health(
         }
         Tolerance whole = Tolerance.of(
                 groups, progress.nodes().stream().map(Peers.NodeView::member).toList());
-        if (shards.stream()
-                .allMatch(shard -> shard.servingVoters() == shard.voters().size())) {
+        int spareCopies = progress.shardMap().allShards().stream()
+                .map(shard -> OldDayCopies.of(shard, progress.nodes()))
+                .filter(copies -> copies.underWay() > 0)
+                .mapToInt(copies -> copies.whole() - 1)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+        int spareVoters = shards.stream().mapToInt(ShardView::spareVoters).min().orElseThrow();
+        if (spareCopies >= spareVoters
+                && shards.stream()
+                        .allMatch(
+                                shard -> shard.servingVoters() == shard.voters().size())) {
             return whole.inWords();
         }
-        int spare = shards.stream().mapToInt(ShardView::spareVoters).min().orElseThrow();
+        int spare = Math.min(spareVoters, spareCopies);
         return (spare > 0 ? "the loss of " + spare + " more now" : "NO further loss now")
                 + "; once all replicas serve, " + whole.inWords();
     }

@@ -157,6 +157,11 @@ final class ClusterMetrics {
                 none,
                 host.damagedFiles().size());
         samples.gauge(
+                "old_days_left_bytes",
+                "What new replicas have yet to copy of the old days.",
+                none,
+                host.oldBytesLeft());
+        samples.gauge(
                 "halted_replicas",
                 "Replicas that can't run from their state, and have none to copy.",
                 none,

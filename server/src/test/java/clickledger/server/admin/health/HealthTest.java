@@ -62,7 +62,7 @@ class HealthTest {
             hosts.put(
                     i + 1,
                     new HostReport(
-                            50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of(), false, false));
+                            50L << 30, 1L << 30, false, true, 2, 1, List.of(), List.of(), List.of(), false, false, 0));
             gateways.put(i + 1, new GatewayReport(70, false));
         }
     }
@@ -211,7 +211,8 @@ class HealthTest {
                         List.of(),
                         List.of(),
                         true,
-                        true));
+                        true,
+                        0));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 2 has 900 MiB of disk left, and disk.reserve is 1024 MiB",
@@ -279,7 +280,9 @@ class HealthTest {
                         recently.minus(Duration.ofDays(8)).toEpochMilli(),
                         "old"),
                 new HostReport.Mended(ShardId.ledger(1), "roll_up", 2, recently.toEpochMilli(), "new"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false, false));
+        hosts.put(
+                3,
+                new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), mends, List.of(), false, false, 0));
         assertThat(health().mends()).containsExactly(new Health.Mend("ledger-1", 3, "roll_up", 2, recently, "new"));
         assertThat(problems()).isEmpty();
     }
@@ -308,7 +311,9 @@ class HealthTest {
     void aHaltedReplicaIsNamedWithItsReason() {
         List<HostReport.Halt> halts =
                 List.of(new HostReport.Halt(ShardId.ledger(1), "it cannot decode its checkpoint"));
-        hosts.put(3, new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts, false, false));
+        hosts.put(
+                3,
+                new HostReport(50L << 30, 1L << 30, false, true, 0, 0, List.of(), List.of(), halts, false, false, 0));
         assertThat(problems())
                 .containsExactly(
                         "replicated: node 3 can't run ledger-1, and no replica in reach has a state for it to copy: it cannot decode its checkpoint");
