@@ -1,12 +1,13 @@
 """Times a node that comes back with an empty disk, against a bare TCP stream over the same link.
 
     unshare -rn python3 run.py make DIR DAYS ROWS_A_DAY
-    unshare -rn python3 run.py measure DIR MBIT
+    unshare -rn python3 run.py measure DIR MBIT [ROUND_TRIP_MS]
 
 Run it in a checkout. Three nodes with TLS each have a network namespace, whose link carries MBIT each way (0: no cap).
+With a round trip, a relay holds the third node's packets back, and they have 9,000 bytes.
 Ids have 128 random characters, so that few rows fill files of the real size. CORES=0-3:4-7:8-11 pins the nodes.
 """
-import atexit, base64, glob, http.client, json, os, shutil, ssl, subprocess, sys, threading, time, uuid
+import atexit, base64, collections, fcntl, glob, http.client, json, os, select, shutil, ssl, struct, subprocess, sys, threading, time, uuid
 
 START_MS, DAY_MS, NODES = 1799150400000, 86400000, (1, 2, 3)
 LAUNCHER = os.environ.get("LAUNCHER", "./clickledger")
@@ -23,12 +24,38 @@ def inside(n):
     return f"nsenter -t {spaces[n].pid} -n"
 
 
-def network(mbit):
+def relay(delay):
+    ends = [os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK) for _ in range(2)]
+    for end, name in zip(ends, (b"to3", b"eth")):
+        fcntl.ioctl(end, 0x400454CA, struct.pack("16sH", name, 0x1001))
+    held = collections.deque()
+    while True:
+        for end in select.select(ends, [], [], max(0, held[0][0] - time.time()) if held else None)[0]:
+            try:
+                for _ in range(32):
+                    held.append((time.time() + delay, sum(ends) - end, os.read(end, 9100)))
+            except OSError:
+                pass
+        while held and held[0][0] <= time.time():
+            try:
+                os.write(*held.popleft()[1:])
+            except OSError:
+                pass
+
+
+def network(mbit, round_trip_ms):
     sh("ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")
     for n in NODES:
         spaces[n] = subprocess.Popen(["unshare", "-n", "sleep", "infinity"])
         time.sleep(0.3)
-        sh(f"ip link add name to{n} type veth peer name eth netns {spaces[n].pid} && ip addr add 10.0.{n}.1/24 dev to{n} && ip link set to{n} up")
+        if n == 3 and round_trip_ms:
+            running["relay"] = subprocess.Popen([sys.executable, __file__, "relay", str(round_trip_ms)])
+            time.sleep(1.5)
+            sh(f"ip link set to3 mtu 9000 txqueuelen 5000 && ip link set eth mtu 9000 txqueuelen 5000 netns {spaces[n].pid}")
+        else:
+            mtu = 9000 if round_trip_ms else 1500
+            sh(f"ip link add name to{n} mtu {mtu} type veth peer name eth mtu {mtu} netns {spaces[n].pid}")
+        sh(f"ip addr add 10.0.{n}.1/24 dev to{n} && ip link set to{n} up")
         sh(f"{inside(n)} sh -c 'ip link set lo up; ip addr add 10.0.{n}.2/24 dev eth; ip link set eth up; ip route add default via 10.0.{n}.1'")
         for place, device in (("", f"to{n}"), (inside(n), "eth")) if mbit else ():
             sh(f"{place} tc qdisc add dev {device} root tbf rate {mbit}mbit burst 1m latency 20ms")
@@ -93,6 +120,8 @@ def bare_tcp():
     sink = subprocess.Popen(inside(3).split() + ["python3", "-c", """
 import socket, time
 c = socket.create_server(("", 9000)).accept()[0]; b = bytearray(1 << 20); t = time.time(); n = 0
+while time.time() - t < 1.5: c.recv_into(b)
+t = time.time()
 while time.time() - t < 3: n += c.recv_into(b)
 print(n / (time.time() - t) / 1e6)"""], stdout=subprocess.PIPE)
     time.sleep(0.7)
@@ -147,7 +176,9 @@ def measure():
             "p99_before_ms": p99(began - 7, began), "p99_ms": p99(began, ended)}
 
 
-network(int(sys.argv[3]) if mode == "measure" else 0)
+if mode == "relay":
+    relay(int(sys.argv[2]) / 2000)
+network(*map(int, (sys.argv[3:] + [0])[:2] if mode == "measure" else (0, 0)))
 if mode == "make":
     sh(f"{LAUNCHER} init --out {root} --node 10.0.1.2,10.0.2.2,10.0.3.2 --manual-clock 2027-01-05T12:00:00Z --set shards=1 --set memory.heap={os.environ.get('HEAP', '4g')}")
     for n in NODES:
