@@ -156,10 +156,12 @@ def measure():
     senders = [threading.Thread(target=clicks, daemon=True) for _ in range(4)]
     [sender.start() for sender in senders]
     time.sleep(14)
-    began, first, served, samples = time.time(), received(), None, []
+    began, first, voted, served, samples = time.time(), received(), None, None, []
     start(3)
     while time.time() < began + 300:
         samples.append((time.time(), received()))
+        if not voted and os.path.exists(root + "/data-3/click-0/checkpoint"):
+            voted = samples[-1]
         if not served and call("/health/ready", n=3)[0] == 200:
             served = samples[-1]
         if served and not glob.glob(root + "/data-3/*/lacks-old-files"):
@@ -171,7 +173,9 @@ def measure():
     done = next(at for at, count in samples if count > last - 5e6)
     size = sum(os.path.getsize(f) for f in glob.glob(root + "/data-3/*/files/*"))
     names = [{os.path.basename(f) for f in glob.glob(f"{root}/data-{n}/click-0/files/attempts-*")} for n in (1, 3)]
-    return {"ready_s": round(served[0] - began, 1), "ready_mb": round((served[1] - first) / 1e6), "whole_s": round(ended - began, 1),
+    voted = voted or samples[-1]
+    return {"checkpoint_s": round(voted[0] - began, 1), "checkpoint_mb": round((voted[1] - first) / 1e6),
+            "ready_s": round(served[0] - began, 1), "whole_s": round(ended - began, 1),
             "whole_mb": round(size / 1e6), "mb_s": round(size / 1e6 / max(0.1, done - begun)), "absent": len(names[0] - names[1]),
             "p99_before_ms": p99(began - 7, began), "p99_ms": p99(began, ended)}
 
