@@ -2,14 +2,14 @@
 
 400,000 advertisers have 1,000,000 campaigns in four zones, of three ads each. On each of DAYS days, 100,000 campaigns get a click.
 On the last day every ad gets one, 200,000 campaigns change, and the first day's 100,000 clicks are voided.
-`without` sends the same clicks and voids, and no campaign.
+`without` sends the same clicks and voids, and no campaign. Set $PACING to time the feed too, and $VERIFY for the export.
 """
 import json, os, subprocess, sys, time, urllib.error, urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
 program, folder, port, days, budgets = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4]), sys.argv[5] == "with"
-CAMPAIGNS, FIRST = 1_000_000, datetime(2027, 1, 5, 12, tzinfo=timezone.utc)
+CAMPAIGNS, FIRST = int(os.getenv("CAMPAIGNS", 1_000_000)), datetime(2027, 1, 5, 12, tzinfo=timezone.utc)
 ZONES = ["UTC", "Asia/Kathmandu", "America/New_York", "Europe/Berlin"]
 advertiser = lambda campaign: 1 + campaign * 2 // 5
 cluster = folder + "/cluster"
@@ -89,7 +89,7 @@ def follow(cursor=""):
 
 
 os.makedirs(folder)
-run("local", "up", "--port", str(port), "--manual-clock", (FIRST - timedelta(hours=1)).isoformat(), "--set", "memory.heap=3g", "--set", "memory.ids=128m")
+run("local", "up", "--port", str(port), "--manual-clock", (FIRST - timedelta(hours=1)).isoformat(), "--set", "memory.heap=3g", "--set", "memory.ids=128m", "--set", "ledger.shards=12")
 try:
     token = open(cluster + "/admin.token").read().strip()
     if budgets:
@@ -102,7 +102,9 @@ try:
         timed(f"the seal of day {day}", lambda: seal(day))
     clicks("last", FIRST + timedelta(days), range(3 * CAMPAIGNS))
     send("/v1/verdicts", [f'{{"verdict_id":"v","click_id":"0-{ad}","action":"void","event_time":"{FIRST.isoformat()}"}}' for ad in range(0, 3 * CAMPAIGNS, 30)])
-    if budgets:
+    if budgets and "PACING" not in os.environ:
+        run("campaigns", "send", limits(2, range(1, CAMPAIGNS, 5)), "--apply")
+    elif budgets:
         cursor = timed("pacing from nothing", follow)
         timed("a second reader", follow)
         cursor = timed("what came meanwhile", lambda: follow(cursor))

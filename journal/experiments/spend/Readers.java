@@ -27,8 +27,33 @@ void main(String[] args) throws Exception {
     System.exit(0);
 }
 
-double cpu() {
-    return nodes.stream().mapToLong(node -> node.info().totalCpuDuration().orElse(Duration.ZERO).toMillis()).sum() / 1e3;
+double cpu() throws IOException {
+    return cpuByThread().values().stream().mapToDouble(seconds -> seconds).sum();
+}
+
+/** The nodes' CPU seconds: the kernel's, and the rest by kind of thread. The compilers' are left out, since the nodes are young. */
+Map<String, Double> cpuByThread() throws IOException {
+    Map<String, Double> sums = new TreeMap<>();
+    for (ProcessHandle node : nodes) {
+        String[] all = Files.readString(Path.of("/proc/" + node.pid() + "/stat")).split("\\) ")[1].split(" ");
+        sums.merge("kernel", Long.parseLong(all[12]) / 100.0, Double::sum);
+        sums.merge("other", Long.parseLong(all[11]) / 100.0, Double::sum);
+        for (File task : new File("/proc/" + node.pid() + "/task").listFiles()) {
+            try {
+                String[] parts = Files.readString(task.toPath().resolve("stat")).split("\\) | \\(");
+                for (String kind : List.of("http", "peer", "replica", "query", "GC", "C1", "C2")) {
+                    if (parts[1].startsWith(kind)) {
+                        double seconds = Long.parseLong(parts[2].split(" ")[11]) / 100.0;
+                        sums.merge(kind, seconds, Double::sum);
+                        sums.merge("other", -seconds, Double::sum);
+                    }
+                }
+            } catch (IOException ended) {
+            }
+        }
+    }
+    sums.keySet().removeAll(List.of("C1", "C2"));
+    return sums;
 }
 
 static double now() {
@@ -132,17 +157,16 @@ String ages(Supplier<Instant> catchUp, int seconds) throws Exception {
 
 /** Any advertiser's or ad's last hour by minute, on 96 connections, beside another's load. The CPU of that load alone is taken off. */
 void reads(int seconds) throws Exception {
-    read(seconds * 2 / 3);
-    double began = now(), cpu = cpu();
-    Thread.sleep(4000);
-    double idle = (cpu() - cpu) / (now() - began);
-    began = now();
-    cpu = cpu();
-    List<Long> took = read(seconds / 3);
-    double spent = cpu() - cpu - idle * (now() - began);
+    read(seconds * 3 / 4);
+    var first = cpuByThread();
+    Thread.sleep(seconds / 4 * 1000L);
+    var second = cpuByThread();
+    List<Long> took = read(seconds / 4);
+    var micros = cpuByThread();
+    micros.replaceAll((kind, last) -> Math.rint(1e6 * (last - 2 * second.getOrDefault(kind, 0.0) + first.getOrDefault(kind, 0.0)) / took.size()));
+    double each = micros.values().stream().mapToDouble(part -> part).sum();
     took.sort(null);
-    IO.println("reads: %.0f/s, p99 %.1f ms, %.0f us each, %.0f/s a core, beside %.1f cores".formatted(
-            took.size() / (now() - began), took.get(took.size() * 99 / 100) / 1e6, 1e6 * spent / took.size(), took.size() / spent, idle));
+    IO.println("reads: %d/s, p99 %.1f ms, %.0f/s a core; us each: %s".formatted(took.size() / (seconds / 4), took.get(took.size() * 99 / 100) / 1e6, 1e6 / each, micros));
 }
 
 @SuppressWarnings("deprecation")

@@ -4,6 +4,7 @@ Run it in a built checkout, with JAVA_HOME set. With options, `clickledger load`
 """
 import os, shutil, subprocess, sys, tempfile
 
+os.environ["CLICKLEDGER_JAVA_OPTIONS"] = "-XX:-UseDynamicNumberOfCompilerThreads"
 port, nodes, readers, load, *steps = sys.argv[1:]
 folder, sender = tempfile.mkdtemp(), None
 cluster, quiet = folder + "/c", dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
