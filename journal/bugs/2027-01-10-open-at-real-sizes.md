@@ -1,8 +1,8 @@
-# K157 and long detours: open on real networks and at real sizes
+# K157 and lossy links: open on real networks and at real sizes
 
-None gave a wrong total, and none has a `@KnownIssue` test yet.
+None gave a wrong total, and none has a `@KnownIssue` test, since both are matters of time on busy machines.
 
-| bug | measured | cause, from the code |
+| bug | measured | cause |
 |---|---|---|
-| K157, a flood under one token | A sender of 2,000 clicks a second is no longer refused, but [has a p99 of a second](../decisions/fair-tokens.md) | It waits behind the flood at the leader |
-| A long detour at the peak | [Clicks are refused, and counts stand still for 8 s](../measurements/three-regions.md#faults-one-run-each) | `ItemLimit` takes the longer round trip for a queue |
+| K157, a flood under one token | A sender of 2,000 clicks a second is no longer refused, but [has a p99 of 0.3 to 0.6 s](../decisions/fair-tokens.md#passing-the-leaders-queue) | Each thread on its way waits for a core |
+| A link that begins to lose packets at the peak | [Clicks are refused for some seconds](../decisions/a-detour-is-no-overload.md#measured-on-one-machine) | Each route waits for its own queue to prove it |

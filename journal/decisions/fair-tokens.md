@@ -34,4 +34,26 @@ Another test ran on other cores, and from the third run on so did processes that
 
 **The target of 150 ms is missed.** What is left was not traced. By the code, a modest message still waits behind the flood's in the link to the leader and in the leader's queue, and shares
 its entry, which under overload is large. A leader that has over 1.5 s of writes waiting refuses all alike, and did so on starved cores.
-The next step is to time those waits; taking small messages first needs no new format.
+
+## Passing the leader's queue
+
+| option | why, or why not |
+|---|---|
+| A lower `ItemLimit` for the flood | It is at rest in most floods, since the senders' connections keep the queue under 200 ms. A quicker one would refuse in every failover |
+| Hold the flood's messages at the gateway, in a window | It shortens the links' queues too. But a disk that turns slow would shrink the window for good, and hide that from `ItemLimit` |
+| Take small messages first | A flood has small ones too. They would be its quickest answers, and `ItemLimit` would see no queue |
+| **Mark the modest lane's messages, and keep entries short while those come** | Chosen. Each kind gets the same number of rows of an entry, so neither starves. The lane is now used as soon as there is a queue, and the leader bounds its backlog apart |
+
+`flood.sh` on a quiet machine, with [a trace](../experiments/detours/sit.sh). **Each row is one run,** and all were exact. The modest token got no 429.
+
+| nodes' cores; offered | build | flood confirmed, million/s | modest p50, ms | p99 | of its mean: in the gateway; at the leader; one commit |
+|---|---|---|---|---|---|
+| 4; 2 million | Before | 0.96 | 215 | 1,038 | 155 to 277; 36 to 82; 17 |
+| | After | 0.89 | 200 | 573 | 127 to 202; 35 to 48; 17 |
+| | After, with entries of 10 ms | 0.79 | 196 | 726 | 137 to 252; 28 to 56; 13 to 24 |
+| 9; 5 million | After | 1.84 | 86 | 334 | 65 to 111; 26 to 42; 12 |
+
+**The target of 150 ms is still missed, and our guess was mostly wrong:** the leader's queue was a quarter of the wait. In `ModestWritesTest`, where it is all of it, 300 ms become under 80.
+
+On three busy cores we timed the rest, in ms: 11 in the network loop's tasks, 6 until the round ends, 14 between the nodes, 4 in the replica's tasks, and two commits of 19 with only 1,100 rows each. One message took 59, and a request,
+which waits for the slowest of three, 114. No one queue is long. A click passes about ten threads, and with every core busy each waits for one. Only leaving cores idle would end that, which costs the flood's rate.

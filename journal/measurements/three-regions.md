@@ -46,7 +46,7 @@ On one quiet machine with the data in memory, [both met them](../decisions/entri
 | Region a's nodes are killed; b and c send it all, by the client | now | 0.5 | 3.7 | p50 97 in b, 158 in c. p99 of each later 5 s: 164 to 476, and 178 to 262, against a target of 200 |
 
 So a lost region is still kinder than a bad link. The detour through c turns 10 ms into 130, and all of a-b's traffic then passes one node. Gateways refused as overloaded for as long as it lasted, though the servers had two cores idle.
-By the code, `ItemLimit` takes the longer answers for a queue, and leads and the number of entries in flight follow a longer round trip only after 30 to 60 s. Neither was traced.
+By the code, `ItemLimit` takes the longer answers for a queue, and leads and the number of entries in flight follow a longer round trip only after 30 to 60 s. [Both were traced later](../decisions/a-detour-is-no-overload.md).
 
 ## Offered 1.2 million a second
 

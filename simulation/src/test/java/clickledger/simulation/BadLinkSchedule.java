@@ -31,7 +31,7 @@ final class BadLinkSchedule {
     private static final long WATERMARK_GAP_MS = 5000;
 
     /** The only relay that is left may then lie behind a link that was given up, and is tried last. */
-    private static final int SLACK_AFTER_A_CHANGE = 2;
+    private static final long SLACK_AFTER_A_CHANGE_MS = 3000;
 
     private static final long BROKEN_MS = 25_000;
     private static final long AT_REST_MS = 8000;
@@ -75,10 +75,10 @@ final class BadLinkSchedule {
         schedule.writers().sendThrough(this::watchedRouter);
 
         breakLinks();
-        work(1);
+        work(0);
         world.network().heal();
         breakLinks();
-        work(SLACK_AFTER_A_CHANGE);
+        work(SLACK_AFTER_A_CHANGE_MS);
         schedule.audit(schedule.sealAll());
 
         world.network().heal();
@@ -120,7 +120,7 @@ final class BadLinkSchedule {
                 .anyMatch(third -> ends.stream().noneMatch(end -> broken.contains(Set.of(end, third))));
     }
 
-    private void work(int slack) {
+    private void work(long slackMs) {
         long startMs = scheduler.nowMs();
         List<List<String>> settled = List.of();
         while (scheduler.nowMs() < startMs + BROKEN_MS) {
@@ -128,11 +128,11 @@ final class BadLinkSchedule {
                 gateway = node;
                 for (ShardId shard : world.shardMap().clickShards()) {
                     schedule.writers().sendAttempts(List.of(attemptOf(shard)));
-                    checkMoved(new Pair(node.id(), shard), startMs, slack * CLICK_GAP_MS);
+                    checkMoved(new Pair(node.id(), shard), startMs, slackMs + CLICK_GAP_MS);
                 }
                 for (ShardId shard : world.shardMap().ledgerShards()) {
                     readWatermark(node, shard);
-                    checkMoved(new Pair(node.id(), shard), startMs, slack * WATERMARK_GAP_MS);
+                    checkMoved(new Pair(node.id(), shard), startMs, slackMs + WATERMARK_GAP_MS);
                 }
             }
             List<List<String>> before = settled;

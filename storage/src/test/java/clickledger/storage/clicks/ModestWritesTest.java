@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.ItemStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,16 @@ class ModestWritesTest {
         shard.loop().run(2000);
 
         assertThat(usualAndModestRows[0]).isGreaterThan(usualAndModestRows[1] / 2);
+    }
+
+    @Test
+    void aBacklogThatGetsTheFloodRefusedLetsAModestWriteIn() {
+        commitsTake(2000);
+        var _ = shard.send(message(MESSAGE_ROWS));
+        shard.loop().run(1600);
+
+        assertThat(shard.send(message(MESSAGE_ROWS))).isCompletedExceptionally();
+        assertThat(shard.call(message(1).asModest()).status(0)).isEqualTo(ItemStatus.ACCEPTED);
     }
 
     /** About 200,000 rows a second. */

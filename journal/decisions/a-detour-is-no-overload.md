@@ -1,0 +1,68 @@
+# A detour is no overload
+
+## The problem
+
+On [five machines](../measurements/three-regions.md#faults-one-run-each) at 250,000 attempts a second, the link between the near regions was cut. Clicks were back in 2.3 s, but a quarter were refused
+for as long as it lasted, and counts stood still for 8.5 s. Under 1% of loss, up to three quarters were refused. These had different causes.
+
+## The refusals
+
+The detour turns a write's 20 ms of travel into 200. `ItemLimit` knew only the quickest answer of the last minute, so it saw a queue that had stood for 2 s, and cut the limit to 80 ms of work and 1,024 clicks.
+A node that sends a shard 8,300 a second then gets 1,024 / (0.25 − 0.08) = 6,000 through. It had a way out, for a limit that costs over a quarter of the rate. This one cost just about a quarter.
+
+| option | verdict |
+|---|---|
+| Lower that bar | At low rates, a real queue that the equal share keeps standing looks the same. And it learns only by refusing. Not built |
+| Forget the quickest answer when a route changes | The next answers are those of the backlog, and would pass for no queue. Not built |
+| Have the round trips that place leads follow a route at once | With a-b cut all five nodes are equally near, so leads would move to the relay in its busiest seconds, and back later. Not built |
+| **Tell what a detour adds beside the steady figure, and take the way off each answer's time** | Chosen. The limit judges only what is left, and has room for the way on top |
+
+That also gives near and far nodes the same queue. Before, a far node was allowed less of one, and so got less of an overloaded shard. `ItemLimitTest` has both on its model.
+
+## The counts
+
+One machine did not show the 8.5 s, so we went back to that run's logs and probes. Most counts had moved again after 3 to 5 s. But one gateway's clicks took ever longer, up to 3.9 s six seconds
+after the cut, and the slow counts were those of some ledger shards, as seen from some nodes. So one tunnel was slow. We take it that its new TCP connection left slow start early and stayed below the rate of
+its log entries; no socket was looked at. Three things followed:
+
+| cause | remedy |
+|---|---|
+| Clicks, batches and reads waited behind entries for a follower that no commit needed | On a detour, entries have a connection of their own. A direct link keeps one for both, which saves packets |
+| That follower still answered heartbeats and applied all that it got. So the replica that had warmed in its place went back to storing after 10 s, and counts waited for the late one again | A follower that lacks what was committed a second ago is relieved |
+| A delivery that had waited for the detour was stale, and its answer told the source to wait for the next round | After a delivery of over a second, the next leaves at once |
+
+A smaller window for followers that lag would have shortened the shared queue, but also every catch-up over a long way. It was not built.
+
+## Measured on one machine
+
+Five primed nodes with TLS shared 12 cores of a quiet machine, with their data in memory, round trips of 10, 60 and 70 ms, Cubic and 250,000 attempts a second by plain HTTP. Two such clusters ran side by side.
+The fault lasted 21 s of 24. **Each row is one run,** and all were exact. [The script](../experiments/detours/sit.sh) and its trace are kept.
+
+| a-b | build | refused, attempts/s | refusals ended after | longest gap in clicks, s | counts stood still, s | clicks' p50 in a, b, ms |
+|---|---|---|---|---|---|---|
+| Cut | Before | 32,000 | Never | 1.6 | 3.0 | 304, 256 |
+| | The way is taken off, and no wait after a stale delivery | 0 | | 2.2 | 4.4 | 222, 212 |
+| | Also a connection for entries | 0 | | 2.1 | 3.2 | 220, 210 |
+| Loses 1% | Before | 130,000 | Never | 0.5 | 4.5 | 272, 1,281 |
+| | The way is taken off, and no wait after a stale delivery | 48,000 | 9 s | 0.6 | 4.5 | 223, 212 |
+| | Also a connection for entries | 56,000 | 6 s, and came back | 0.2 | 5.1, then 6.1 | 235, 224 |
+
+Those times of refusals count from the first change of a route. The gain of the rule for stale deliveries is below the noise of where in a round the cut falls. The relief of a late follower was not in these runs; `RegionsTest` shows it.
+
+**The last row's relapse was a bug of the prototype.** Its new connection's bytes were not counted, so the trial of the direct link had too little ballast, and passed.
+
+**Under loss, clicks are still refused for some seconds.** Each of the eight routes leaves only once its own queue has lost two races, and until then the link does carry less than is offered.
+
+## The top rate
+
+The same script offered 1.6 million a second by the routing client, to nodes with two cores each. **It decides nothing:** three regions confirmed 1.18 million before and 0.97 after, beside other loads, and no distance only 0.76,
+with idle cores, since the generator also carries the packets. No route moved in any of them.
+
+The run after the change does show the uneven leads. One node had 1.97 of its two cores in use and the others 1.2 to 1.5, and a fifth of the limits were in overload. That fits [the estimate](distance.md#the-top-rate)
+of 80% for five click shards on four near nodes. Four or eight shards divide evenly.
+
+## Left
+
+- After a second change of cuts, the only relay may lie behind a link that was given up. In 200 simulated schedules clicks and counts then stood for under 5 s. `BadLinkSchedule` allows 6 and 8.
+- A link whose queue is full for over a second is left even if overload is the cause. Three routes of 870 did so on thirty machines at 8 million a second.
+- Seven more were left within 4 s of a founding, while the nodes shook hands.
