@@ -297,7 +297,17 @@ class HealingTest {
         node(1).crash();
         node(4).crash();
 
+        Roster before = cluster.world.roster();
         cluster.await("one is lost", () -> cluster.isLost(node(1)));
+        ShardId moving = before.targets().stream()
+                .filter(target -> target.nodes().contains(1))
+                .findFirst()
+                .orElseThrow()
+                .shard();
+        receiverOf(moving, before).stallDisk(AFTER_MS);
+        cluster.scheduler.runFor(AFTER_MS / 2);
+        assertThat(cluster.healing().notes()).anyMatch(note -> note.endsWith("the replicas of node 1 move first"));
+
         cluster.await("the other is lost", () -> cluster.isLost(node(4)));
         assertThat(votesAnywhere(node(1))).isFalse();
 
@@ -308,15 +318,12 @@ class HealingTest {
     @Test
     void aReceiverThatDiesIsHealedInItsTurn() {
         start("aaaabbbbcccc", 3);
-        List<Integer> before = cluster.world.roster().nodesOf(LIST);
-        Node first = node(before.getFirst());
+        Roster before = cluster.world.roster();
+        Node first = node(before.nodesOf(LIST).getFirst());
         first.crash();
         cluster.await("it is lost", () -> cluster.isLost(first));
 
-        Node receiver = node(cluster.world.roster().nodesOf(LIST).stream()
-                .filter(id -> !before.contains(id))
-                .findAny()
-                .orElseThrow());
+        Node receiver = receiverOf(LIST, before);
         receiver.crash();
 
         awaitHealed(receiver);
@@ -329,6 +336,13 @@ class HealingTest {
 
     private Node node(int id) {
         return cluster.world.node(id);
+    }
+
+    private Node receiverOf(ShardId shard, Roster before) {
+        return node(cluster.world.roster().nodesOf(shard).stream()
+                .filter(id -> !before.nodesOf(shard).contains(id))
+                .findAny()
+                .orElseThrow());
     }
 
     private void assign(Node node, Roster.Duty duty) {

@@ -10,9 +10,11 @@ import clickledger.cluster.config.Settings;
 import clickledger.cluster.files.DiskUse;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,44 @@ class PlannerTest {
                 .hasSizeGreaterThan(shardsOn(4, six).size());
         assertThat(shardsOn(4, Plans.plannerOf(six).apply(drain, six, room(six, 4))))
                 .isSubsetOf(shardsOn(4, six));
+    }
+
+    @Test
+    void aLostNodesReplicasGoOnlyToNodesOfItsZoneThatHaveAnswered() {
+        Roster before = founded(30, 3);
+        Map<Integer, DiskUse> told = new HashMap<>(room(before, 0).byNode());
+        told.keySet().removeAll(Set.of(1, 4, 7));
+
+        Roster after = Plans.plannerOf(before).lose(before.seat(1).member(), before, new Room(told));
+
+        assertThat(shardsOn(1, after)).isEmpty();
+        assertThat(after.members())
+                .filteredOn(member -> !shardsOn(member.id(), after).equals(shardsOn(member.id(), before)))
+                .extracting(Member::id)
+                .isSubsetOf(1, 10, 13, 16, 19, 22, 25, 28);
+        assertThat(after.members())
+                .as("no node gains two click replicas")
+                .allMatch(member -> shardsOn(member.id(), after).stream()
+                                .filter(shard -> shard.kind() == ShardId.Kind.CLICK)
+                                .count()
+                        <= 4);
+    }
+
+    @Test
+    void theyLeaveATenthOfADiskFree() {
+        Roster before = founded(6, 3);
+        Map<Integer, DiskUse> told = new HashMap<>(room(before, 0).byNode());
+        List<DiskUse.OfReplica> own = told.get(4).replicas();
+        long comingBytes = 10 * GB * shardsOn(1, before).size();
+        long slackBytes = (comingBytes + 10 * GB * own.size()) / 9;
+        Supplier<Roster> plan =
+                () -> Plans.plannerOf(before).lose(before.seat(1).member(), before, new Room(told));
+
+        told.put(4, new DiskUse(comingBytes + slackBytes - GB, own));
+        assertThatThrownBy(plan::get).hasMessageContaining("has room");
+
+        told.put(4, new DiskUse(comingBytes + slackBytes + GB, own));
+        assertThat(shardsOn(4, plan.get())).hasSameSizeAs(before.targets());
     }
 
     private static List<ShardId> shardsOn(int node, Roster roster) {
