@@ -24,7 +24,7 @@ final class Doubt {
     private final MemberId self;
     private final Log log;
     private final Tuning tuning;
-    private final Effects effects;
+    private final MemberEffects effects;
     private final LongSupplier ownTerm;
     private final LongConsumer onFloor;
 
@@ -41,7 +41,7 @@ final class Doubt {
     private int ticksToAsk;
 
     /** @param onFloor hears of each new floor, with the term that the member must take as one in which it has voted */
-    Doubt(MemberId self, Log log, Tuning tuning, Effects effects, LongSupplier ownTerm, LongConsumer onFloor) {
+    Doubt(MemberId self, Log log, Tuning tuning, MemberEffects effects, LongSupplier ownTerm, LongConsumer onFloor) {
         this.self = self;
         this.log = log;
         this.tuning = tuning;

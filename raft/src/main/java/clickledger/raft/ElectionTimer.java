@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 /** Says when a member that doesn't lead should stand. */
 final class ElectionTimer {
     private final Tuning tuning;
-    private final Effects effects;
+    private final MemberEffects effects;
     private int ticksLeft;
 
-    ElectionTimer(Tuning tuning, Effects effects) {
+    ElectionTimer(Tuning tuning, MemberEffects effects) {
         this.tuning = tuning;
         this.effects = effects;
     }

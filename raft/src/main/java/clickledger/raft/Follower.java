@@ -7,7 +7,7 @@ public final class Follower {
     private final MemberId id;
     private final long term;
     private final Log log;
-    private final Output output;
+    private final MemberOutput output;
     private final Tuning tuning;
     private long matchIndex = -1;
     private long nextIndex;
@@ -15,14 +15,14 @@ public final class Follower {
     /** While true it is unknown where the logs agree, and only one empty append is on the way. */
     private boolean probing = true;
 
-    /** See {@link Leader#setLate}. */
+    /** See {@link RaftLeader#setLate}. */
     private boolean late;
 
     private long round;
     private int silentTicks;
     private int stuckTicks;
 
-    Follower(MemberId id, long term, Log log, Output output, Tuning tuning) {
+    Follower(MemberId id, long term, Log log, MemberOutput output, Tuning tuning) {
         this.id = id;
         this.term = term;
         this.log = log;

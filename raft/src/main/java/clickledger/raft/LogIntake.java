@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  *
  * @param onWritten runs when the write of new entries has begun, before they are acknowledged
  */
-record LogIntake(Log log, Output output, Effects effects, LongSupplier term, Runnable onWritten) {
+record LogIntake(Log log, MemberOutput output, MemberEffects effects, LongSupplier term, Runnable onWritten) {
     /** See {@link Raft#firstReplacedBy}. */
     long firstReplacedBy(Message.Append append) {
         boolean fits = append.term() >= term.getAsLong()

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a Raft group, as in Ongaro's thesis, with pre-votes and joint consensus. Messages, ticks and finished
- * writes go in, and {@link Effects} come out. After each call its host looks at {@link #log} for committed entries, and at
+ * writes go in, and {@link MemberEffects} come out. After each call its host looks at {@link #log} for committed entries, and at
  * {@link #leader}. It is for one thread. If a call throws, the member must be made again from its disk.
  *
  * <p>Any member may vote and stand, whatever its own log says of it, since that log may lack the change that made it a
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Raft {
     private final MemberId self;
     private final Tuning tuning;
-    private final Effects effects;
-    private final Output output;
+    private final MemberEffects effects;
+    private final MemberOutput output;
     private final Log log;
     private final LogIntake intake;
     private final ElectionTimer timer;
@@ -46,14 +46,14 @@ public final class Raft {
 
     private record Standing(Candidacy candidacy) implements Role {}
 
-    private record Leading(Leader leader) implements Role {}
+    private record Leading(RaftLeader leader) implements Role {}
 
     /** @param proven whether {@code stored} is known to hold all that was ever synced. Otherwise the member starts in doubt */
-    public Raft(MemberId self, Stored stored, boolean proven, Tuning tuning, Effects effects) {
+    public Raft(MemberId self, DurableState stored, boolean proven, Tuning tuning, MemberEffects effects) {
         this.self = self;
         this.tuning = tuning;
         this.effects = effects;
-        output = new Output(effects);
+        output = new MemberOutput(effects);
         log = new Log(stored.base(), stored.entries());
         ballot = stored.ballot();
         if (ballot.term() < log.lastTerm()) {
@@ -78,8 +78,8 @@ public final class Raft {
     }
 
     /** Present while this member leads, or believes that it does. */
-    public @Nullable Leader leader() {
-        return role instanceof Leading(Leader leader) ? leader : null;
+    public @Nullable RaftLeader leader() {
+        return role instanceof Leading(RaftLeader leader) ? leader : null;
     }
 
     public boolean isInDoubt() {
@@ -97,7 +97,7 @@ public final class Raft {
     }
 
     public void tick() {
-        if (role instanceof Leading(Leader leader)) {
+        if (role instanceof Leading(RaftLeader leader)) {
             if (!leader.tick()) {
                 stepDown();
             }
@@ -235,7 +235,7 @@ public final class Raft {
                 }
             }
             case Message.Appended _, Message.Rejected _, Message.Heard _ -> {
-                if (role instanceof Leading(Leader leader)) {
+                if (role instanceof Leading(RaftLeader leader)) {
                     leader.receive(from, message);
                     leaveIfRemoved();
                 }
@@ -257,7 +257,7 @@ public final class Raft {
 
     /**
      * Says, before any other call, that the log was proven before its process stopped. It may have run elsewhere since, so it is in
-     * doubt until a quorum of its voters, itself included, {@link Effects#vouches vouches} for it.
+     * doubt until a quorum of its voters, itself included, {@link MemberEffects#vouches vouches} for it.
      */
     public void comeHome() {
         doubt = new Doubt(self, log, tuning, effects, this::term, this::takeFloor);
@@ -274,7 +274,7 @@ public final class Raft {
         if (fence > term()) {
             enterTerm(fence, null);
         }
-        if (role instanceof Leading(Leader leader)) {
+        if (role instanceof Leading(RaftLeader leader)) {
             leader.confirm(() -> reply.accept(new Testimony(self, term(), log.end(), Testimony.Lead.CONFIRMED, lost)));
         } else {
             Testimony.Lead lead = hasLeader() ? Testimony.Lead.HEARD : Testimony.Lead.NONE;
@@ -283,7 +283,7 @@ public final class Raft {
         }
     }
 
-    /** Takes an answer to {@link Effects#inquire}. */
+    /** Takes an answer to {@link MemberEffects#inquire}. */
     public void hear(Inquiry asked, Testimony testimony) {
         if (homecoming != null) {
             homecoming.hear(testimony);
@@ -452,7 +452,7 @@ public final class Raft {
     }
 
     private void lead() {
-        Leader leader = new Leader(self, term(), log, output, tuning);
+        RaftLeader leader = new RaftLeader(self, term(), log, output, tuning);
         become(new Leading(leader));
         timer.awaitTurn(self, self, log.voters());
         leader.begin();
@@ -496,14 +496,14 @@ public final class Raft {
     }
 
     private void leaveIfRemoved() {
-        if (role instanceof Leading(Leader leader) && leader.isRemoved()) {
+        if (role instanceof Leading(RaftLeader leader) && leader.isRemoved()) {
             leader.nameHeir();
             stepDown();
         }
     }
 
     private void become(Role next) {
-        if (role instanceof Leading(Leader leader)) {
+        if (role instanceof Leading(RaftLeader leader)) {
             leader.end();
         }
         role = next;

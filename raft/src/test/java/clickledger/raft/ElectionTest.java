@@ -269,7 +269,7 @@ class ElectionTest {
     @Test
     void aLeaderThatHasSteppedDownRefusesEverything() {
         story.elect(a, b, c);
-        Leader former = a.raft().leader();
+        RaftLeader former = a.raft().leader();
         a.call(Raft::stepDown);
 
         assertThat(former.propose(new Text("x", 0))).isFalse();
@@ -342,7 +342,7 @@ class ElectionTest {
                 for (Machine member : List.of(one, two)) {
                     member.sync();
                     member.tick();
-                    member.tell(Leader::heartbeat);
+                    member.tell(RaftLeader::heartbeat);
                 }
                 sent.add(new ArrayList<>(slow.intercept(one, two)));
                 sent.getLast().addAll(slow.intercept(two, one));
@@ -361,7 +361,7 @@ class ElectionTest {
         for (int tick = 1; tick <= 50 * ELECTION_TICKS; tick++) {
             for (Machine member : all) {
                 member.tick();
-                member.tell(Leader::heartbeat);
+                member.tell(RaftLeader::heartbeat);
                 all.forEach(other -> story.deliver(member, other));
                 if (tick % (3 * ELECTION_TICKS) == 0) {
                     member.sync();

@@ -65,7 +65,7 @@ class LateWritesTest extends LedByA {
     @Test
     void aStalledDiskDelaysNoHeartbeatsAnswer() {
         story.propose(a, "x");
-        a.tell(Leader::heartbeat);
+        a.tell(RaftLeader::heartbeat);
 
         story.deliver(a, b);
 

@@ -41,7 +41,7 @@ class ReadTest extends LedByA {
 
     @Test
     void anAnswerToAnEarlierHeartbeatConfirmsNoRead() {
-        a.tell(Leader::heartbeat);
+        a.tell(RaftLeader::heartbeat);
         story.deliver(a, c);
         List<Letter> answer = story.intercept(c, a);
         story.elect(b, c);
@@ -117,7 +117,7 @@ class ReadTest extends LedByA {
 
     @Test
     void anAnswerToAHeartbeatOfAnEarlierTermConfirmsNoRead() {
-        IntStream.range(0, 10).forEach(_ -> a.tell(Leader::heartbeat));
+        IntStream.range(0, 10).forEach(_ -> a.tell(RaftLeader::heartbeat));
         story.deliver(a, c);
         List<Letter> answers = story.intercept(c, a);
         story.elect(a, b, c);

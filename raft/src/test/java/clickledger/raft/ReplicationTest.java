@@ -197,7 +197,7 @@ class ReplicationTest extends LedByA {
         story.propose(b, "kept");
         story.spread(b, c);
 
-        b.tell(Leader::heartbeat);
+        b.tell(RaftLeader::heartbeat);
         story.tick(PROBE_TICKS, b);
         story.deliver(b, a);
 
@@ -212,7 +212,7 @@ class ReplicationTest extends LedByA {
         story.settle(a, c);
         assertThat(logged(c)).isEmpty();
 
-        a.tell(Leader::heartbeat);
+        a.tell(RaftLeader::heartbeat);
         story.settle(a, c);
 
         assertThat(a.leads()).isFalse();

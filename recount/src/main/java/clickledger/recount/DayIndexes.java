@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A folder with an {@link IndexFile} for each {@link ArchiveDay}. It is a cache: each is made from files whose SHA-256 was
+ * A folder with an {@link RisingKeysFile} for each {@link ArchiveDay}. It is a cache: each is made from files whose SHA-256 was
  * checked, and named after those hashes, so one that is lost or was made from another archive costs only time.
  * One that can't be made is borrowed, and kept under another name, so that it is never taken for this node's own.
  */
@@ -97,7 +97,7 @@ final class DayIndexes {
             }
         }
         // Otherwise a lender's damaged index would keep the next lender from being asked.
-        try (IndexFile index = new IndexFile(draft)) {
+        try (RisingKeysFile index = new RisingKeysFile(draft)) {
             index.scan(0, Long.MAX_VALUE, _ -> {});
         }
         Files.createDirectories(folder);
@@ -111,7 +111,7 @@ final class DayIndexes {
         Path draft = scratch.resolve("index");
         try {
             Files.deleteIfExists(draft);
-            try (IndexFile.Writer writer = new IndexFile.Writer(draft)) {
+            try (RisingKeysFile.Writer writer = new RisingKeysFile.Writer(draft)) {
                 write(day, writer);
                 writer.finish();
             }
@@ -123,7 +123,7 @@ final class DayIndexes {
         }
     }
 
-    private void write(ArchiveDay day, IndexFile.Writer writer) throws IOException {
+    private void write(ArchiveDay day, RisingKeysFile.Writer writer) throws IOException {
         database.set("rows", archive.unlistedTable(day.kind(), day.segments()));
         database.set("first_slots", day.segments().stream().map(day::firstSlot).toList());
         database.set("in_day", day.test());

@@ -67,7 +67,7 @@ final class FileProof {
             crc.update(ids.texts, ids.starts[id], (int) ids.values[id]);
             strays += own.hold(crc.getValue()) ? 0 : 1;
             boolean isBackfilled = backfills != null && !backfills.isNull(backfills.seek(row, row));
-            noteSum += Note.term(Note.key(IdHash.of(ids, id)), row, isBackfilled);
+            noteSum += Note.term(Note.key(SqlIdHash.of(ids, id)), row, isBackfilled);
         }
     }
 

@@ -255,7 +255,7 @@ final class GatheredRows implements AutoCloseable {
                     ColumnCursor column = columns[field];
                     set(number, field, column == null ? NULL : copy(column, column.seek(row, row(lastNear))));
                 }
-                long hash = IdHash.of(ids, ids.seek(row, row));
+                long hash = SqlIdHash.of(ids, ids.seek(row, row));
                 if (Note.key(hash) != get(number, HASH)) {
                     throw new Note.WrongException(note.path(), "leads to a row of another id");
                 }

@@ -84,7 +84,7 @@ final class GrossSums {
     }
 
     /** Call it once, after the last rows. */
-    void addTo(PeriodSums into) {
+    void addTo(RecountedSums into) {
         flushEntries();
         if (unnamedClicks > 0) {
             sources.add("", slice.borders().startMs(), unnamedClicks, unnamedMicros);

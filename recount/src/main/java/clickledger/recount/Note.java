@@ -188,7 +188,7 @@ record Note(Path path, boolean hasBackfilled, int[] starts, int[] checksums) {
             ColumnCursor ids = file.column("click_id");
             ColumnCursor backfills = file.find("backfill");
             for (int row = 0; row < keys.length; row++) {
-                keys[row] = key(IdHash.of(ids, ids.seek(row, keys.length)));
+                keys[row] = key(SqlIdHash.of(ids, ids.seek(row, keys.length)));
                 if (backfills != null && !backfills.isNull(backfills.seek(row, keys.length))) {
                     keys[row] |= Long.MIN_VALUE;
                 }

@@ -35,11 +35,11 @@ final class NotedSlice {
     private final SliceRules rules;
     private final List<NotedFile> files;
     private final ProvenArchive archive;
-    private final Workers workers;
+    private final RecountWorkers workers;
     private final long maxBytes;
     private final GrossSources sources;
     private final Map<SegmentFiles.File, FileContents> contents = new ConcurrentHashMap<>();
-    private final PeriodSums gross = new PeriodSums();
+    private final RecountedSums gross = new RecountedSums();
     private final Map<Kind, Path> left = new EnumMap<>(Kind.class);
     private long rowsLeft;
 
@@ -48,7 +48,7 @@ final class NotedSlice {
             SliceRules rules,
             List<NotedFile> files,
             ProvenArchive archive,
-            Workers workers,
+            RecountWorkers workers,
             long maxBytes,
             GrossSources sources) {
         this.rules = rules;
@@ -88,7 +88,7 @@ final class NotedSlice {
         return contents;
     }
 
-    PeriodSums gross() {
+    RecountedSums gross() {
         return gross;
     }
 

@@ -57,7 +57,7 @@ public record Notes(Path folder, ServiceDays days, Room room, Consumer<RuntimeEx
         if (missingRows > 0 && freeBytes - limits.reserveBytes() < 2 * Note.BYTES_A_ROW * missingRows) {
             throw new IllegalStateException("the disk has no room for notes");
         }
-        Workers workers = new Workers(limits.threads());
+        RecountWorkers workers = new RecountWorkers(limits.threads());
         NotedFile[] files = new NotedFile[listed.size()];
         workers.run(files.length, number -> {
             Listed file = listed.get(number);

@@ -9,7 +9,7 @@ import java.util.Optional;
  * @param handOvers those in a click shard's history, in order: its ancestors' up to its own birth, and then its own
  * @param fromMs its archive's earlier rows are only evidence, since another shard stored them
  */
-public record ShardShare(int index, int firstShards, List<HandOver> handOvers, long fromMs) {
+public record ShardShare(int index, int firstShards, List<KeyTransfer> handOvers, long fromMs) {
     private static final int PARTITIONS = 512;
     private static final long KEYS_A_PARTITION = (1L << 32) / PARTITIONS;
 
@@ -26,14 +26,14 @@ public record ShardShare(int index, int firstShards, List<HandOver> handOvers, l
         this(index, shards, List.of());
     }
 
-    public ShardShare(int index, int firstShards, List<HandOver> handOvers) {
+    public ShardShare(int index, int firstShards, List<KeyTransfer> handOvers) {
         this(
                 index,
                 firstShards,
                 handOvers,
                 handOvers.stream()
                         .filter(birth -> birth.child() == index)
-                        .mapToLong(HandOver::stampMs)
+                        .mapToLong(KeyTransfer::stampMs)
                         .findAny()
                         .orElse(Long.MIN_VALUE));
     }
@@ -51,7 +51,7 @@ public record ShardShare(int index, int firstShards, List<HandOver> handOvers, l
         if (handOvers.isEmpty()) {
             return new Keys(firstKeyOf(index), firstKeyOf(index + 1));
         }
-        HandOver last = handOvers.getLast();
+        KeyTransfer last = handOvers.getLast();
         return last.child() == index
                 ? new Keys(last.borderKey(), last.endKey())
                 : new Keys(last.fromKey(), last.borderKey());
@@ -59,7 +59,7 @@ public record ShardShare(int index, int firstShards, List<HandOver> handOvers, l
 
     /** Those of the shard that stored the row at this position. */
     Keys keysAtPosition(long position) {
-        for (HandOver next : handOvers) {
+        for (KeyTransfer next : handOvers) {
             if (position < next.position()) {
                 return new Keys(next.fromKey(), next.endKey());
             }
@@ -74,7 +74,7 @@ public record ShardShare(int index, int firstShards, List<HandOver> handOvers, l
                 .orElseGet(this::lastKeys);
     }
 
-    Optional<HandOver> handOverAfter(long stampMs) {
+    Optional<KeyTransfer> handOverAfter(long stampMs) {
         return handOvers.stream().filter(next -> stampMs < next.stampMs()).findFirst();
     }
 

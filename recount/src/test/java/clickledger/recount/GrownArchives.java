@@ -45,14 +45,14 @@ final class GrownArchives {
         }
 
         Shard fencedAtItsLastRow() {
-            HandOver real = share.handOvers().getFirst();
+            KeyTransfer real = share.handOvers().getFirst();
             long lastMs = manifest.stream()
                     .filter(segment -> segment.endPosition() == real.position())
                     .findAny()
                     .orElseThrow()
                     .lastStampMs();
-            HandOver early =
-                    new HandOver(0, 1, real.fromKey(), real.borderKey(), real.endKey(), lastMs, real.position());
+            KeyTransfer early =
+                    new KeyTransfer(0, 1, real.fromKey(), real.borderKey(), real.endKey(), lastMs, real.position());
             return new Shard(new ShardShare(share.index(), 1, List.of(early)), manifest);
         }
     }
@@ -66,7 +66,7 @@ final class GrownArchives {
 
     GrownArchives(List<Row> log, Path folder, Writer writer, long... birthsMs) {
         this.folder = folder;
-        List<HandOver> history = new ArrayList<>();
+        List<KeyTransfer> history = new ArrayList<>();
         List<Row> rows = new ArrayList<>();
         List<SegmentFiles> manifest = List.of();
         for (int shard = 0; shard <= birthsMs.length; shard++) {
@@ -76,7 +76,7 @@ final class GrownArchives {
             rows.addAll(stored(log, keys, young.fromMs(), fenceMs));
             manifest = writer.write(manifest, "-" + shard, rows);
             if (shard < birthsMs.length) {
-                history.add(new HandOver(
+                history.add(new KeyTransfer(
                         shard,
                         shard + 1,
                         keys.from(),

@@ -2,7 +2,7 @@ package clickledger.simulation;
 
 import clickledger.core.ledger.budgets.BudgetChange;
 import clickledger.core.ledger.budgets.BudgetRequests;
-import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.ledger.budgets.CampaignStanding;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Invariant;
@@ -31,7 +31,7 @@ final class BudgetSenders {
 
     /** What an ad server knows of one ledger shard. */
     private static final class Follower {
-        final Map<List<Long>, CampaignSpend> campaigns = new HashMap<>();
+        final Map<List<Long>, CampaignStanding> campaigns = new HashMap<>();
         long moment;
     }
 

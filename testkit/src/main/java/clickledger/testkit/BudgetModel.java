@@ -1,7 +1,7 @@
 package clickledger.testkit;
 
 import clickledger.core.ledger.budgets.BudgetChange;
-import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.ledger.budgets.CampaignStanding;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -60,7 +60,7 @@ public record BudgetModel(List<BudgetChange> changes) {
     }
 
     /** Of each campaign, in no order. */
-    public List<CampaignSpend> spend(List<Cost> costs, long nowMs) {
+    public List<CampaignStanding> spend(List<Cost> costs, long nowMs) {
         Map<Day, Figures> days = days(costs);
         return changes.stream()
                 .filter(change -> change.kind() == BudgetChange.Kind.CAMPAIGN
@@ -68,7 +68,7 @@ public record BudgetModel(List<BudgetChange> changes) {
                                 .getLast()))
                 .map(newest -> {
                     Day today = dayOf(newest, Math.max(nowMs, newest.stampMs()));
-                    return new CampaignSpend(
+                    return new CampaignStanding(
                             newest.advertiserId(),
                             newest.id(),
                             newest.version(),

@@ -1,6 +1,6 @@
 package clickledger.bench.rig;
 
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
 import java.time.Duration;
@@ -11,12 +11,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Samples the servers while a run proceeds, and stops the run if they take too much disk. */
-final class BenchWatch implements Progress.Listener {
+final class BenchWatch implements RunProgress.Listener {
     private static final double GIB = 1L << 30;
 
     private final Servers servers;
     private final long maxDiskBytes;
-    private final Consumer<Progress> onProgress;
+    private final Consumer<RunProgress> onProgress;
     private final ProgressPrinter printer;
     private Sample first;
     private Sample printed;
@@ -39,7 +39,7 @@ final class BenchWatch implements Progress.Listener {
             long peakMemoryBytes,
             boolean stoppedForDisk) {}
 
-    BenchWatch(Servers servers, long maxDiskBytes, Consumer<Progress> onProgress, Output output) {
+    BenchWatch(Servers servers, long maxDiskBytes, Consumer<RunProgress> onProgress, Output output) {
         this.servers = servers;
         this.maxDiskBytes = maxDiskBytes;
         this.onProgress = onProgress;
@@ -54,7 +54,7 @@ final class BenchWatch implements Progress.Listener {
     }
 
     @Override
-    public boolean advanced(Progress progress) {
+    public boolean advanced(RunProgress progress) {
         last = sample(servers, progress.confirmed());
         if (progress.phase().equals(Scenario.WARM_UP)) {
             first = last;
@@ -68,8 +68,8 @@ final class BenchWatch implements Progress.Listener {
     }
 
     @Override
-    public void began(Progress.Step step) {
-        if (step == Progress.Step.SEALING) {
+    public void began(RunProgress.Step step) {
+        if (step == RunProgress.Step.SEALING) {
             sealing = true;
         } else if (sealing) {
             sealCpuNs = Arrays.stream(servers.cpuNs()).sum()

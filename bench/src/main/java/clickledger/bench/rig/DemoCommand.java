@@ -1,7 +1,7 @@
 package clickledger.bench.rig;
 
 import clickledger.bench.run.LoadReport;
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.cli.Main;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
@@ -97,7 +97,7 @@ public final class DemoCommand implements Main.Subcommand, Callable<Integer> {
     }
 
     /** Shows progress, and kills and restarts a node. */
-    private final class Story implements Progress.Listener {
+    private final class Story implements RunProgress.Listener {
         private static final long KILL_DELAY_MS = 20;
 
         private final ProgressPrinter printer = new ProgressPrinter(output, Duration.ofSeconds(3), () -> "");
@@ -111,7 +111,7 @@ public final class DemoCommand implements Main.Subcommand, Callable<Integer> {
         }
 
         @Override
-        public boolean advanced(Progress progress) {
+        public boolean advanced(RunProgress progress) {
             if (progress.offsetMs() == KILLED_AT.toMillis()) {
                 output.progress("killing node %d with SIGKILL", VICTIM);
                 // Progress is reported between steps. A moment later, requests are under way.
@@ -126,7 +126,7 @@ public final class DemoCommand implements Main.Subcommand, Callable<Integer> {
         }
 
         @Override
-        public void began(Progress.Step step) {
+        public void began(RunProgress.Step step) {
             printer.began(step);
         }
     }

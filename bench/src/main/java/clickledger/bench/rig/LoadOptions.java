@@ -4,7 +4,7 @@ import clickledger.bench.run.LoadPlan;
 import clickledger.bench.run.LoadReport;
 import clickledger.bench.run.LoadRun;
 import clickledger.bench.run.Origin;
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.bench.run.Target;
 import clickledger.bench.traffic.Mix;
 import clickledger.bench.traffic.Numbering;
@@ -211,12 +211,13 @@ final class LoadOptions {
         plan(manualClock, () -> Partitions.COUNT);
     }
 
-    LoadReport run(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+    LoadReport run(ClusterOptions cluster, RunProgress.Listener listener) throws IOException {
         return run(cluster, List.of(), listener);
     }
 
     /** Each of the places sends a share of the traffic. Without any, all comes from here. */
-    LoadReport run(ClusterOptions cluster, List<Network.Place> places, Progress.Listener listener) throws IOException {
+    LoadReport run(ClusterOptions cluster, List<Network.Place> places, RunProgress.Listener listener)
+            throws IOException {
         if (clicksOnly && !places.isEmpty()) {
             throw new IllegalArgumentException("--clicks-only takes no --zones");
         }
@@ -251,7 +252,7 @@ final class LoadOptions {
             ClusterOptions cluster,
             Target target,
             LoadPlan plan,
-            Progress.Listener listener)
+            RunProgress.Listener listener)
             throws IOException {
         List<Origin> origins = new ArrayList<>();
         try {
@@ -280,7 +281,7 @@ final class LoadOptions {
     }
 
     /** As on the real clock, against a cluster whose manual clock stands still. */
-    LoadReport runInRealTime(ClusterOptions cluster, Progress.Listener listener) throws IOException {
+    LoadReport runInRealTime(ClusterOptions cluster, RunProgress.Listener listener) throws IOException {
         try (ClickLedgerClient reader = reader(cluster).open();
                 ClickLedgerClient writer = writer(cluster, false).open()) {
             Target target = new Target(reader);

@@ -1,6 +1,6 @@
 package clickledger.bench.rig;
 
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.DurationConverter;
@@ -106,7 +106,7 @@ final class NodeFault {
     }
 
     /** Whether it is time to call {@link #schedule}. */
-    boolean isDue(Progress progress, Duration warmUp) {
+    boolean isDue(RunProgress progress, Duration warmUp) {
         return !progress.phase().equals(Scenario.WARM_UP)
                 || (beginsEarly()
                         && progress.offsetMs() >= warmUp.minus(TIME_TO_AVOID).toMillis());

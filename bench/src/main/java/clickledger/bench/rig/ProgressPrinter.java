@@ -1,13 +1,13 @@
 package clickledger.bench.rig;
 
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.cli.api.Output;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Supplier;
 
 /** Prints a line about a run every few seconds. */
-final class ProgressPrinter implements Progress.Listener {
+final class ProgressPrinter implements RunProgress.Listener {
     private final Output output;
     private final long intervalNs;
     private final Supplier<String> remark;
@@ -23,7 +23,7 @@ final class ProgressPrinter implements Progress.Listener {
     }
 
     @Override
-    public boolean advanced(Progress progress) {
+    public boolean advanced(RunProgress progress) {
         long nowNs = System.nanoTime();
         worstP99Ms = Math.max(worstP99Ms, progress.p99Ms());
         if (nowNs - lastNs < intervalNs && progress.offsetMs() < progress.durationMs()) {
@@ -51,7 +51,7 @@ final class ProgressPrinter implements Progress.Listener {
     }
 
     @Override
-    public void began(Progress.Step step) {
+    public void began(RunProgress.Step step) {
         output.progress(
                 switch (step) {
                     case SEALING -> "moving the clock to the cut; the cluster recounts and seals";

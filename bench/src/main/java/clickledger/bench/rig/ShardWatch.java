@@ -1,6 +1,6 @@
 package clickledger.bench.rig;
 
-import clickledger.bench.run.Progress;
+import clickledger.bench.run.RunProgress;
 import clickledger.bench.traffic.Scenario;
 import clickledger.cli.api.Output;
 import clickledger.client.ClickLedgerClient;
@@ -25,10 +25,10 @@ final class ShardWatch {
     record Ledger(String shard, long deltaBytesPerSecond, long maxLagMs, long maxCheckpointMs) {}
 
     /** A listener that asks once at each report, without waiting, and passes everything on. */
-    Progress.Listener before(Progress.Listener next, ClickLedgerClient client) {
-        return new Progress.Listener() {
+    RunProgress.Listener before(RunProgress.Listener next, ClickLedgerClient client) {
+        return new RunProgress.Listener() {
             @Override
-            public boolean advanced(Progress progress) {
+            public boolean advanced(RunProgress progress) {
                 if (!progress.phase().equals(Scenario.WARM_UP)) {
                     Callbacks.whenDone(client.getAsync("/v1/health"), (health, failure) -> {
                         // A sample that is missed only makes the next one span longer.
@@ -41,7 +41,7 @@ final class ShardWatch {
             }
 
             @Override
-            public void began(Progress.Step step) {
+            public void began(RunProgress.Step step) {
                 next.began(step);
             }
         };

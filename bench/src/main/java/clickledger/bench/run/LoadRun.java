@@ -26,13 +26,13 @@ public final class LoadRun {
 
     private final List<Origin> origins;
     private final LoadPlan plan;
-    private final Progress.Listener listener;
+    private final RunProgress.Listener listener;
     private final Meter meter;
     private volatile boolean sending = true;
     private boolean manualClock;
 
     /** The origins share the attempts and the reads, and the first sends the verdicts. */
-    public LoadRun(List<Origin> origins, LoadPlan plan, Progress.Listener listener) {
+    public LoadRun(List<Origin> origins, LoadPlan plan, RunProgress.Listener listener) {
         this.origins = origins;
         meter = new Meter(origins.stream()
                 .map(Origin::zone)
@@ -87,7 +87,7 @@ public final class LoadRun {
         if (plan.checkedAdvertisers() == 0) {
             return report(traffic, sent, null, null);
         }
-        listener.began(Progress.Step.CHECKING);
+        listener.began(RunProgress.Step.CHECKING);
         Expected expected = Expected.of(traffic, sent, null);
         long deadlineNs = System.nanoTime() + STRAGGLER_PATIENCE.toNanos();
         CheckReport check;
@@ -114,11 +114,11 @@ public final class LoadRun {
                         firstStampMs - billing.grace().toMillis())
                 .datesUntil(billing.periodAt(traffic.startMs() + lastMs).plusDays(1))
                 .toList();
-        listener.began(Progress.Step.SEALING);
+        listener.began(RunProgress.Step.SEALING);
         long cutNs = System.nanoTime();
         target.seal(periods.getLast());
         double sealSeconds = (System.nanoTime() - cutNs) / 1e9;
-        listener.began(Progress.Step.CHECKING);
+        listener.began(RunProgress.Step.CHECKING);
         Expected expected = Expected.of(traffic, sent, billing);
         target.awaitCounted();
         CheckReport check = CheckReport.compare(target.client(), expected, plan.checkedAdvertisers(), periods);

@@ -26,7 +26,7 @@ final class ManualClockRun {
         return offsetMs;
     }
 
-    Sent run(Progress.Listener listener) {
+    Sent run(RunProgress.Listener listener) {
         boolean goOn = true;
         while (offsetMs < schedule.durationMs() && goOn) {
             long fromMs = offsetMs;

@@ -158,11 +158,11 @@ final class Meter {
         phase(phaseName).failedReads++;
     }
 
-    synchronized Progress progress(String phaseName, long offsetMs, long durationMs, long attemptsDue) {
+    synchronized RunProgress progress(String phaseName, long offsetMs, long durationMs, long attemptsDue) {
         double p99Ms = recentConfirmations.getValueAtPercentile(99) / 1e3;
         recentConfirmations.reset();
         long backlog = Math.max(0, attemptsDue - confirmed);
-        return new Progress(phaseName, offsetMs, durationMs, confirmed, backlog, p99Ms, watermarkLagMs);
+        return new RunProgress(phaseName, offsetMs, durationMs, confirmed, backlog, p99Ms, watermarkLagMs);
     }
 
     synchronized LoadReport.Confirmed totals() {

@@ -28,7 +28,7 @@ final class RealTimeRun {
         this.startNs = startNs;
     }
 
-    Sent run(Progress.Listener listener) {
+    Sent run(RunProgress.Listener listener) {
         Crew crew = new Crew(sender::fail);
         LongSupplier attemptsSent = sender.startAttempts(
                 crew, 0, schedule.attempts(), index -> startNs + schedule.dueNs(index), this::goOn);
@@ -60,7 +60,7 @@ final class RealTimeRun {
         }
     }
 
-    private void report(Progress.Listener listener) {
+    private void report(RunProgress.Listener listener) {
         long offsetMs = 0;
         while (offsetMs < schedule.durationMs() && !stopped && !sender.failed()) {
             Pace.sleepUntil(at(offsetMs));

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@code void --retract}. For each row it reads which voids the click id has, and retracts the row's by their exact verdict ids.
  * So a late try withdraws nothing new. It need not find every void that the file ever gave: {@link LeftVoids} reports the rest.
  */
-final class Retraction implements Upload.Kind<VerdictRow> {
+final class Retraction implements Upload.Kind<VerdictFileRow> {
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final String SENDERS_UNKNOWN =
             "other tokens may have sent it too, which the cluster can't tell past a click id's first "
@@ -64,14 +64,14 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     }
 
     @Override
-    public VerdictRow item(InputRow row, Path file) {
+    public VerdictFileRow item(InputRow row, Path file) {
         // A row that is no verdict, such as one with the action "allow", is refused here as it was when it was sent.
         VerdictFiles.actionOf(row);
         return files.read(row, file, Verdict.Action.RETRACT);
     }
 
     @Override
-    public CompletableFuture<Outcome> submit(ClickLedgerClient client, VerdictRow row) {
+    public CompletableFuture<Outcome> submit(ClickLedgerClient client, VerdictFileRow row) {
         return listings.thenSend(client, row.verdict().clickId(), listed -> retract(client, row, listed));
     }
 
@@ -80,7 +80,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
         left.report(client, summary, output);
     }
 
-    private CompletableFuture<Outcome> retract(ClickLedgerClient client, VerdictRow row, ListedVoids listed) {
+    private CompletableFuture<Outcome> retract(ClickLedgerClient client, VerdictFileRow row, ListedVoids listed) {
         Verdict own = row.verdict();
         // A listing's duplicate may repeat anyone's click, and only release 0.2.0 gave it a void.
         boolean meansItsId = !row.isListedDuplicate();
@@ -111,7 +111,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     }
 
     /** Two people who send from one path give one void. Either's retraction would undo the other's. */
-    private @Nullable Outcome refusalIfShared(VerdictRow row, Listed given, ListedVoids listed) {
+    private @Nullable Outcome refusalIfShared(VerdictFileRow row, Listed given, ListedVoids listed) {
         if (!meansOnlyItsOwn(row) || given.hasEnded()) {
             return null;
         }
@@ -122,11 +122,11 @@ final class Retraction implements Upload.Kind<VerdictRow> {
         return listed.listsRepeats() ? null : refusal(row, SENDERS_UNKNOWN);
     }
 
-    private boolean meansOnlyItsOwn(VerdictRow row) {
+    private boolean meansOnlyItsOwn(VerdictFileRow row) {
         return !withdrawsAll && row.hasDefaultId();
     }
 
-    private static Outcome refusal(VerdictRow row, String reason) {
+    private static Outcome refusal(VerdictFileRow row, String reason) {
         return new Outcome(
                 Outcome.Status.REJECTED,
                 "conflict",
@@ -135,7 +135,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     }
 
     /** The void with the row's verdict id, and those that its file gave the same click, or a time in the future, while the row read otherwise. */
-    private List<Listed> voidsOfRow(ClickLedgerClient client, VerdictRow row, ListedVoids listed) {
+    private List<Listed> voidsOfRow(ClickLedgerClient client, VerdictFileRow row, ListedVoids listed) {
         VerdictIds ids = row.ids();
         if (ids == null) {
             return listed.voids().stream().filter(row::names).toList();
@@ -159,7 +159,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     }
 
     /** A row whose void has found a click means that click, whichever its id and time would name now. Null if unknown. */
-    private static @Nullable Instant clickOf(ClickLedgerClient client, VerdictRow row, List<Listed> ofFile) {
+    private static @Nullable Instant clickOf(ClickLedgerClient client, VerdictFileRow row, List<Listed> ofFile) {
         Instant voided = ofFile.stream()
                 .filter(row::names)
                 .map(Listed::clickEventTime)
@@ -177,7 +177,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
         }
     }
 
-    private static CompletableFuture<Outcome> withdraw(ClickLedgerClient client, VerdictRow row, Listed given) {
+    private static CompletableFuture<Outcome> withdraw(ClickLedgerClient client, VerdictFileRow row, Listed given) {
         if (given.isWithdrawn()) {
             return completedFuture(DUPLICATE);
         }
@@ -196,7 +196,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
     }
 
     /** A plain retraction that finds no void would be stored, and cancel the file's next void. */
-    private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, VerdictRow row) {
+    private static CompletableFuture<Outcome> withdrawUnlisted(ClickLedgerClient client, VerdictFileRow row) {
         return client.submit(row.as(row.verdict().verdictId(), Verdict.Action.RETRACT_IF_FOUND))
                 .thenComposeAsync(
                         outcome -> "void_came_later".equals(outcome.code()) || "may_be_repeat".equals(outcome.code())
@@ -205,7 +205,7 @@ final class Retraction implements Upload.Kind<VerdictRow> {
                         Thread::startVirtualThread);
     }
 
-    private Outcome noVoid(VerdictRow row) {
+    private Outcome noVoid(VerdictFileRow row) {
         String detail = withdrawsAll
                 ? "no void of the last 60 days names this click_id, a rule's aside"
                 : "no void that " + (row.hasDefaultId() ? "your token" : "a sender")

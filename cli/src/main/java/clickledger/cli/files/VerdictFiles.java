@@ -91,7 +91,7 @@ public final class VerdictFiles {
         };
     }
 
-    VerdictRow read(InputRow row, Path file, Verdict.Action action) {
+    VerdictFileRow read(InputRow row, Path file, Verdict.Action action) {
         String clickId = row.storedId("click_id");
         // Rows share their look-ups, which ids of any length could make too large.
         if (clickId.length() > ClickIds.MAX_LENGTH) {
@@ -111,7 +111,7 @@ public final class VerdictFiles {
                 eventTime,
                 advertiserId,
                 publicReason != null ? publicReason : defaults.publicReason());
-        return new VerdictRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
+        return new VerdictFileRow(verdict, ownId != null ? null : idsOf(file), isListedDuplicate(row));
     }
 
     UnknownColumns unknownColumns(UnknownFields.Item item) {

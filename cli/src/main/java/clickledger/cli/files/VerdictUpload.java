@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends each row as the verdict that it is. A row that is stored but does nothing is no success. */
 final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
     /** {@code retractionsAbove} counts the earlier rows that retract its verdict. */
-    record Item(@JsonUnwrapped VerdictRow row, @JsonIgnore int retractionsAbove) {}
+    record Item(
+            @JsonUnwrapped VerdictFileRow row, @JsonIgnore int retractionsAbove) {}
 
     private final VerdictFiles files;
     private final VoidListings listings;
@@ -54,7 +55,7 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
 
     @Override
     public Item item(InputRow input, Path file) {
-        VerdictRow row = files.read(input, file, VerdictFiles.actionOf(input));
+        VerdictFileRow row = files.read(input, file, VerdictFiles.actionOf(input));
         Verdict verdict = row.verdict();
         if (!isVoid(verdict) && row.ids() != null) {
             throw new BadRow("a row that retracts needs the verdict_id of its void; to withdraw what this file has"
@@ -85,14 +86,14 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
         if (!isVoid(verdict)) {
             retractions.merge(keyOf(verdict), 1, Integer::sum);
         }
-        VerdictRow row = item.row();
+        VerdictFileRow row = item.row();
         return row.hasDefaultId()
                 ? listings.thenSend(client, verdict.clickId(), listed -> send(client, row, asSentBefore(row, listed)))
                 : send(client, row, verdict);
     }
 
     /** A row keeps the id that 0.3.0 gave it. Under a new one it would void its click again, also after a retraction. */
-    private Verdict asSentBefore(VerdictRow row, ListedVoids listed) {
+    private Verdict asSentBefore(VerdictFileRow row, ListedVoids listed) {
         return listed.withRepeats().stream()
                 .filter(given -> given.author().equals(sender) && row.names(given))
                 .findFirst()
@@ -100,7 +101,7 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
                 .orElse(row.verdict());
     }
 
-    private CompletableFuture<Outcome> send(ClickLedgerClient client, VerdictRow row, Verdict verdict) {
+    private CompletableFuture<Outcome> send(ClickLedgerClient client, VerdictFileRow row, Verdict verdict) {
         boolean namesNoClick = row.ids() != null && verdict.eventTime() == null;
         return client.submit(verdict)
                 .thenCompose(outcome ->

@@ -32,7 +32,8 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
             new Outcome(Outcome.Status.PENDING, "unmatched", "it names no click that a void can reach now");
 
     /** {@code click} is set before the row's outcome, if the row names one. */
-    record Item(@JsonUnwrapped VerdictRow row, @JsonIgnore AtomicReference<@Nullable NamedClick> click) {}
+    record Item(
+            @JsonUnwrapped VerdictFileRow row, @JsonIgnore AtomicReference<@Nullable NamedClick> click) {}
 
     record Total(long clicks, BigInteger costMicros) {
         Total plus(Total other) {

@@ -1,7 +1,7 @@
 package clickledger.cluster.group;
 
 import clickledger.cluster.config.Tolerance;
-import clickledger.raft.Effects;
+import clickledger.raft.MemberEffects;
 import clickledger.raft.Tuning;
 import java.util.function.IntUnaryOperator;
 
@@ -23,7 +23,7 @@ public final class ElectionTiming {
         distanceMs = allowanceMs;
     }
 
-    /** See {@link Effects#turn}. */
+    /** See {@link MemberEffects#turn}. */
     public void setTurns(IntUnaryOperator byPlace) {
         turns = byPlace;
     }

@@ -1,8 +1,8 @@
 package clickledger.cluster.group;
 
 import clickledger.cluster.machine.NodeLoop;
-import clickledger.raft.Leader;
 import clickledger.raft.MemberId;
+import clickledger.raft.RaftLeader;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class LateFollowers {
     /** After a slow quorum, this many in a row must be quick. */
     static final int QUICK_STREAK = 16;
 
-    private final Leader leader;
+    private final RaftLeader leader;
     private final NodeLoop loop;
     private final Consumer<Runnable> steps;
     private List<MemberId> storing = List.of();
@@ -34,14 +34,14 @@ final class LateFollowers {
 
     /** What the computing members have yet to store and answer. One is timed at a time. */
     private final class Timed {
-        final Leader.Awaited awaited = leader.awaited();
+        final RaftLeader.Awaited awaited = leader.awaited();
         final long sinceMs = loop.elapsedMs();
         final NodeLoop.Alarm alarm =
                 loop.alarm(SLACK_MS + (long) (1.5 * usualMs), () -> steps.accept(LateFollowers.this::hurry));
         boolean isMet;
     }
 
-    LateFollowers(Leader leader, NodeLoop loop, Consumer<Runnable> steps) {
+    LateFollowers(RaftLeader leader, NodeLoop loop, Consumer<Runnable> steps) {
         this.leader = leader;
         this.loop = loop;
         this.steps = steps;

@@ -6,11 +6,11 @@ import clickledger.cluster.net.Duty;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Follower;
-import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Payload;
 import clickledger.raft.Raft;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.Voters;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class Leadership {
     private final ArrayDeque<CompletableFuture<Long>> reads = new ArrayDeque<>();
     private final ArrayDeque<RollCall> rollCalls = new ArrayDeque<>();
     private StallTimer commits = new StallTimer(RaftNetwork.TICK_MS);
-    private @Nullable Leader leader;
+    private @Nullable RaftLeader leader;
     private @Nullable LateFollowers late;
     private IntFunction<Duty> duties = _ -> Duty.COMPUTING;
     private boolean ended;
@@ -112,7 +112,7 @@ public final class Leadership {
 
     /** Completes once a quorum has shown after the call that it knows no later term, or fails with {@code NOT_LEADER}. */
     public CompletableFuture<Done> confirm() {
-        Leader asked = leader;
+        RaftLeader asked = leader;
         if (asked == null) {
             return CompletableFuture.failedFuture(notLeader());
         }
@@ -236,7 +236,7 @@ public final class Leadership {
         }
         RollCall call = new RollCall(leader.round() + 1, new CompletableFuture<>());
         rollCalls.add(call);
-        withLeader(Leader::heartbeat);
+        withLeader(RaftLeader::heartbeat);
         return call.over();
     }
 
@@ -273,8 +273,8 @@ public final class Leadership {
         return leader == null ? Stream.empty() : leader.followers().stream();
     }
 
-    void withLeader(Consumer<Leader> call) {
-        Leader current = leader;
+    void withLeader(Consumer<RaftLeader> call) {
+        RaftLeader current = leader;
         if (current != null) {
             steps.accept(() -> call.accept(current));
         }
@@ -303,7 +303,7 @@ public final class Leadership {
 
     /** Follows each call of the core. */
     void settle() {
-        Leader current = ended ? null : raft.leader();
+        RaftLeader current = ended ? null : raft.leader();
         if (!Objects.equals(current, leader)) {
             leader = current;
             late = current == null ? null : new LateFollowers(current, loop, steps);

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * The files of one log: {@code raft-meta}, which says how it began, and its {@link Segment}s. All methods wait for the disk.
+ * The files of one log: {@code raft-meta}, which says how it began, and its {@link LogSegment}s. All methods wait for the disk.
  */
 public record LogFolder(Disk disk, String path) {
     public static final int SEGMENT_BYTES = 8 << 20;
@@ -75,9 +75,9 @@ public record LogFolder(Disk disk, String path) {
         SortedMap<Long, LogPayload> commands = new TreeMap<>();
         boolean hasDamage = false;
         long lastTerm = 0;
-        SegmentReader reader = new SegmentReader();
-        for (Segment segment : segments(_ -> {})) {
-            Segment.Content content = reader.read(segment);
+        LogSegmentReader reader = new LogSegmentReader();
+        for (LogSegment segment : segments(_ -> {})) {
+            LogSegment.Content content = reader.read(segment);
             SegmentScan scan = content.scan();
             hasDamage |= scan.tail() == SegmentScan.Tail.DAMAGED;
             for (int start : scan.starts()) {
@@ -119,9 +119,9 @@ public record LogFolder(Disk disk, String path) {
     }
 
     /** The oldest first. */
-    List<Segment> segments(Consumer<UnreadableException> onDamage) throws IOException {
+    List<LogSegment> segments(Consumer<UnreadableException> onDamage) throws IOException {
         return disk.list(path).stream()
-                .flatMap(name -> Segment.named(this, name, onDamage).stream())
+                .flatMap(name -> LogSegment.named(this, name, onDamage).stream())
                 .sorted(Comparator.comparingLong(segment -> segment.number))
                 .toList();
     }

@@ -11,7 +11,7 @@ final class LogState {
     final MemberId self;
 
     /** The oldest first. */
-    final List<Segment> segments = new ArrayList<>();
+    final List<LogSegment> segments = new ArrayList<>();
 
     Write.Ballot ballot;
     Base base;
@@ -72,8 +72,8 @@ final class LogState {
     }
 
     /** Takes out the segments that hold nothing that the log still needs. The last always stays. */
-    List<Segment> takeObsolete() {
-        List<Segment> obsolete = new ArrayList<>();
+    List<LogSegment> takeObsolete() {
+        List<LogSegment> obsolete = new ArrayList<>();
         while (segments.size() > 1 && segments.getFirst().lastIndex <= base.index()) {
             segments.getFirst().drop();
             obsolete.add(segments.removeFirst());
@@ -85,7 +85,7 @@ final class LogState {
         endAt(segments.subList(0, segments.size() - 1), index);
     }
 
-    private static void endAt(List<Segment> ending, long index) {
+    private static void endAt(List<LogSegment> ending, long index) {
         for (int i = ending.size() - 1; i >= 0 && ending.get(i).lastIndex > index; i--) {
             ending.get(i).lastIndex = index;
         }

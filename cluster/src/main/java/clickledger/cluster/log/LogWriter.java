@@ -135,7 +135,7 @@ final class LogWriter implements Closeable {
             lastNumber = state.segments.getLast().number;
         }
         OptionalLong spare = inSectors ? spares.takeAfter(lastNumber) : OptionalLong.empty();
-        Segment segment = new Segment(folder, spare.orElseGet(spares::newNumber), inSectors, true, onDamage);
+        LogSegment segment = new LogSegment(folder, spare.orElseGet(spares::newNumber), inSectors, true, onDamage);
         Disk.Appender opened = spare.isPresent()
                 ? folder.disk().recycle(segment.path())
                 : folder.disk().append(segment.path());

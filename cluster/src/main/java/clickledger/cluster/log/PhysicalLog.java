@@ -6,9 +6,9 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import clickledger.raft.Voters;
 import clickledger.raft.Write;
 import java.io.IOException;
@@ -79,7 +79,8 @@ public final class PhysicalLog implements RaftLog {
     private record Trimmed(Base base) implements Change {}
 
     /** @param obsolete the segments that nothing needs any more */
-    private record Batch(int changes, int writes, LogEpochs runs, List<Segment> segments, List<Segment> obsolete) {}
+    private record Batch(
+            int changes, int writes, LogEpochs runs, List<LogSegment> segments, List<LogSegment> obsolete) {}
 
     private final NodeLoop loop;
     private final LogFolder folder;
@@ -96,8 +97,8 @@ public final class PhysicalLog implements RaftLog {
     private final Queue<Change> waiting = new ConcurrentLinkedQueue<>();
 
     private final Queue<Long> unsyncedSinceMs = new ArrayDeque<>();
-    private @Nullable Stored stored;
-    private List<Segment> segments;
+    private @Nullable DurableState stored;
+    private List<LogSegment> segments;
     private LogEpochs runs;
     private Voters voters;
     private long baseIndex;
@@ -183,8 +184,8 @@ public final class PhysicalLog implements RaftLog {
     }
 
     @Override
-    public Stored takeStored() {
-        Stored taken = Objects.requireNonNull(stored, "it was taken before");
+    public DurableState takeStored() {
+        DurableState taken = Objects.requireNonNull(stored, "it was taken before");
         stored = null;
         return taken;
     }
@@ -256,7 +257,7 @@ public final class PhysicalLog implements RaftLog {
 
     @Override
     public CompletableFuture<Done> scrub(IntFunction<CompletableFuture<Done>> pace) {
-        Iterator<Segment> needed = segments.stream()
+        Iterator<LogSegment> needed = segments.stream()
                 .filter(segment -> segment.lastIndex > baseIndex)
                 .toList()
                 .iterator();
@@ -351,7 +352,7 @@ public final class PhysicalLog implements RaftLog {
         writer.sync();
         witnesses.mark(state.runs().mark(), proves);
         proven = proves;
-        List<Segment> obsolete = state.takeObsolete();
+        List<LogSegment> obsolete = state.takeObsolete();
         return new Batch(changes, writes, state.runs(), List.copyOf(state.segments), obsolete);
     }
 
@@ -403,7 +404,7 @@ public final class PhysicalLog implements RaftLog {
         });
     }
 
-    private CompletableFuture<Done> scrub(Iterator<Segment> rest, IntFunction<CompletableFuture<Done>> pace) {
+    private CompletableFuture<Done> scrub(Iterator<LogSegment> rest, IntFunction<CompletableFuture<Done>> pace) {
         if (!rest.hasNext() || !isRunning()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }

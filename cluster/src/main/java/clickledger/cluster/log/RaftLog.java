@@ -2,8 +2,8 @@ package clickledger.cluster.log;
 
 import clickledger.core.replica.Done;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,7 +17,7 @@ public interface RaftLog {
     MemberId self();
 
     /** What the log held when it was opened, all of it durable and marked. Its payloads are {@link LogPayload}s. Asked once. */
-    Stored takeStored();
+    DurableState takeStored();
 
     /**
      * Lets writes begin.

@@ -3,9 +3,9 @@ package clickledger.cluster.log;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,16 +28,16 @@ public final class RecoveredLog {
     /** Completes, on any thread, when a payload turns out to be damaged later. */
     final CompletableFuture<UnreadableException> laterDamage;
 
-    private final SegmentReader reader = new SegmentReader();
+    private final LogSegmentReader reader = new LogSegmentReader();
 
     /** The unbroken run of entries that ends the log. */
     private final List<Entry> entries = new ArrayList<>();
 
     /** What {@link #sync} is to write back. */
-    private final Map<Segment, LoneBit> lostBits = new LinkedHashMap<>();
+    private final Map<LogSegment, LoneBit> lostBits = new LinkedHashMap<>();
 
     /** Damaged spares, and files in which a crash came before the first record was durable. Their sectors would pass for those of the next writer. */
-    private final List<Segment> unbegun = new ArrayList<>();
+    private final List<LogSegment> unbegun = new ArrayList<>();
 
     /** Why entries may be missing before {@link #entries}. */
     private @Nullable UnreadableException gap;
@@ -49,15 +49,15 @@ public final class RecoveredLog {
         this.folder = folder;
         laterDamage = new CompletableFuture<>();
         LogState replayed = folder.readOrigin().map(LogState::new).orElse(null);
-        List<Segment> segments = folder.segments(laterDamage::complete);
+        List<LogSegment> segments = folder.segments(laterDamage::complete);
         spares = new SpareFiles(folder, segments.isEmpty() ? 0 : segments.getLast().number);
-        List<Segment> skipped = new ArrayList<>();
+        List<LogSegment> skipped = new ArrayList<>();
         long lastPlain = segments.stream()
                 .filter(segment -> !segment.isInSectors)
                 .mapToLong(segment -> segment.number)
                 .max()
                 .orElse(0);
-        for (Segment segment : segments) {
+        for (LogSegment segment : segments) {
             boolean mayBeUnbegun = segment.isInSectors || segment.number == lastPlain;
             try {
                 replayed = replay(segment, mayBeUnbegun, replayed, skipped);
@@ -101,10 +101,10 @@ public final class RecoveredLog {
     /** Makes it durable as it was read: a killed process may have written records that it never synced, and they will count. */
     public void sync() throws IOException {
         Disk disk = folder.disk();
-        for (Segment segment : unbegun) {
+        for (LogSegment segment : unbegun) {
             disk.delete(segment.path());
         }
-        for (Map.Entry<Segment, LoneBit> lost : lostBits.entrySet()) {
+        for (Map.Entry<LogSegment, LoneBit> lost : lostBits.entrySet()) {
             String path = lost.getKey().path();
             LOG.warn(
                     "{} has lost a bit at byte {}, which is put back",
@@ -121,15 +121,15 @@ public final class RecoveredLog {
                         : state.segments.getLast().path());
     }
 
-    Stored stored() {
-        return new Stored(state.ballot, state.base, List.copyOf(entries));
+    DurableState stored() {
+        return new DurableState(state.ballot, state.base, List.copyOf(entries));
     }
 
     /** @param skipped the unreadable segments just before this one */
     private @Nullable LogState replay(
-            Segment segment, boolean mayBeUnbegun, @Nullable LogState before, List<Segment> skipped)
+            LogSegment segment, boolean mayBeUnbegun, @Nullable LogState before, List<LogSegment> skipped)
             throws IOException {
-        Segment.Content content = reader.read(segment);
+        LogSegment.Content content = reader.read(segment);
         byte[] file = content.records();
         SegmentScan scan = content.scan();
         Optional<LoneBit> lost = !segment.isInSectors && scan.tail() == SegmentScan.Tail.UNFINISHED
@@ -171,7 +171,7 @@ public final class RecoveredLog {
         return after;
     }
 
-    private LogState begin(Segment segment, LogRecord.Start start, LogState replayed, List<Segment> skipped)
+    private LogState begin(LogSegment segment, LogRecord.Start start, LogState replayed, List<LogSegment> skipped)
             throws UnreadableException {
         if (!start.self().equals(replayed.self)) {
             throw segment.damaged("it belongs to the log of " + start.self() + ", not of " + replayed.self);

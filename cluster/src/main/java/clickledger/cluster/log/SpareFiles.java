@@ -60,13 +60,13 @@ final class SpareFiles {
     }
 
     /** Makes a spare of a segment that nothing needs, and gives its number; or deletes it. It waits for the disk. */
-    OptionalLong recycle(Segment obsolete) throws IOException {
+    OptionalLong recycle(LogSegment obsolete) throws IOException {
         if (!obsolete.isReusable() || isFull()) {
             folder.disk().delete(obsolete.path());
             return OptionalLong.empty();
         }
         long number = beginRenaming();
-        folder.disk().rename(obsolete.path(), Segment.pathInSectors(folder.path(), number));
+        folder.disk().rename(obsolete.path(), LogSegment.pathInSectors(folder.path(), number));
         add(number);
         return OptionalLong.of(number);
     }
@@ -74,7 +74,7 @@ final class SpareFiles {
     /** Deletes a spare, unless it has been taken. It waits for the disk. */
     void expire(long number) throws IOException {
         if (beginDeleting(number)) {
-            folder.disk().delete(Segment.pathInSectors(folder.path(), number));
+            folder.disk().delete(LogSegment.pathInSectors(folder.path(), number));
             endDeleting(number);
         }
     }

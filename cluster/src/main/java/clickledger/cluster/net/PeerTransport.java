@@ -58,7 +58,7 @@ public final class PeerTransport implements Transport, Wiring, AutoCloseable {
     private final Frame probeAnswer =
             Frame.of(SilenceWatch.PROBE, new Refused(Refusal.Code.UNAVAILABLE, "it is only a probe"));
     private final Relay relay = new Relay();
-    private final Routes routes;
+    private final PeerRoutes routes;
     private final Map<Class<?>, BiFunction<Integer, Object, CompletableFuture<?>>> handlers = new ConcurrentHashMap<>();
 
     /** Both ends of mutual TLS. They are asked for anew for each connection. */
@@ -80,7 +80,7 @@ public final class PeerTransport implements Transport, Wiring, AutoCloseable {
         channels = new DefaultChannelGroup(threads.next(), true);
         deadlines = new Deadlines(loop);
         streams = new Streams(machine.streamThreads());
-        routes = new Routes(directory, this::newLink);
+        routes = new PeerRoutes(directory, this::newLink);
     }
 
     /** Starts to accept connections. A request whose handler is not there yet is refused. */
@@ -265,7 +265,7 @@ public final class PeerTransport implements Transport, Wiring, AutoCloseable {
         return directory
                 .find(node)
                 .map(this::lookUp)
-                .orElseGet(() -> CompletableFuture.failedFuture(Routes.noMember(node)));
+                .orElseGet(() -> CompletableFuture.failedFuture(PeerRoutes.noMember(node)));
     }
 
     /** Netty would wait for the name server on a thread that carries heartbeats, or on the node's loop. */

@@ -20,9 +20,9 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,7 +136,7 @@ public final class Rig {
         String host = "first";
         public DiskIdentity identity;
         public RaftLog log;
-        public Stored stored;
+        public DurableState stored;
         public Throwable failure;
 
         private Life life;

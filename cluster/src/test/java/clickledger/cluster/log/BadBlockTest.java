@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A block that gives an I/O error may hold a confirmed write, and the error may pass. */
 class BadBlockTest {
     private static final int BLOCK_BYTES = 4096;
-    private static final String FILE = Segment.pathInSectors("log", 1);
+    private static final String FILE = LogSegment.pathInSectors("log", 1);
 
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
     private long runs;
@@ -49,7 +49,7 @@ class BadBlockTest {
         log.append(3, TestLog.command(1, 40));
         log.log.trim(new Base(2, 1, TestLog.FOUNDING.voters()));
         log.loop.runFor(1000);
-        disk.makeBlocksUnreadable(Segment.pathInSectors("log", 3), 0, 1);
+        disk.makeBlocksUnreadable(LogSegment.pathInSectors("log", 3), 0, 1);
 
         TestLog next = open();
 

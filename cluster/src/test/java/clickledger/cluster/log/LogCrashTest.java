@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
-import clickledger.raft.Stored;
 import clickledger.raft.Voters;
 import clickledger.raft.Write;
 import java.io.IOException;
@@ -54,7 +54,7 @@ class LogCrashTest {
         private final int plainRuns;
 
         /** What the log holds after each record that it may have. */
-        private final List<Stored> states = new ArrayList<>(List.of(Stored.startingAt(TestLog.FOUNDING)));
+        private final List<DurableState> states = new ArrayList<>(List.of(DurableState.startingAt(TestLog.FOUNDING)));
 
         /** For each write of this run, its last state. */
         private final List<Integer> writeEnds = new ArrayList<>();
@@ -122,7 +122,7 @@ class LogCrashTest {
             int found = allowed.indexOf(TestLog.describe(next.stored));
             assertThat(found).as(name).isNotNegative();
             assertThat(next.log.runs().covers(mark)).as(name).isTrue();
-            Stored kept = states.get(acknowledged + found);
+            DurableState kept = states.get(acknowledged + found);
             states.clear();
             states.add(kept);
             writeEnds.clear();
@@ -141,18 +141,18 @@ class LogCrashTest {
         }
 
         private void change() {
-            Stored now = states.getLast();
+            DurableState now = states.getLast();
             long term = now.ballot().term();
             long lastIndex = now.base().index() + now.entries().size();
             switch (script.nextInt(12)) {
                 case 0, 1 -> {
                     Write.Ballot ballot = new Write.Ballot(term + 1, script.nextBoolean() ? OTHER : null);
-                    states.add(new Stored(ballot, now.base(), now.entries()));
+                    states.add(new DurableState(ballot, now.base(), now.entries()));
                     write(ballot);
                 }
                 case 2 -> {
                     Base base = new Base(lastIndex + script.nextInt(3), term, Voters.of(List.of(OTHER)));
-                    states.add(new Stored(now.ballot(), base, List.of()));
+                    states.add(new DurableState(now.ballot(), base, List.of()));
                     write(new Write.Reset(base));
                 }
                 case 3, 4 -> log.log.trimPoint(lastIndex).ifPresent(index -> trim(now, index));
@@ -161,26 +161,26 @@ class LogCrashTest {
             }
         }
 
-        private void trim(Stored now, long index) {
+        private void trim(DurableState now, long index) {
             int dropped = (int) (index - now.base().index());
             Base base = new Base(index, now.entries().get(dropped - 1).term(), Voters.of(List.of(SELF)));
-            states.add(new Stored(
+            states.add(new DurableState(
                     now.ballot(),
                     base,
                     now.entries().subList(dropped, now.entries().size())));
             log.log.trim(base);
         }
 
-        private void append(Stored now, int kept) {
+        private void append(DurableState now, int kept) {
             List<Entry> entries = new ArrayList<>(now.entries().subList(0, kept));
-            states.add(new Stored(now.ballot(), now.base(), List.copyOf(entries)));
+            states.add(new DurableState(now.ballot(), now.base(), List.copyOf(entries)));
             long term = now.ballot().term();
             for (int count = 1 + script.nextInt(3); count > 0; count--) {
                 entries.add(
                         script.nextInt(6) == 0
                                 ? new Entry.Change(term, new Voters(List.of(SELF), List.of(SELF, OTHER)))
                                 : TestLog.command(term, script.nextInt(script.nextBoolean() ? 100 : 2500)));
-                states.add(new Stored(now.ballot(), now.base(), List.copyOf(entries)));
+                states.add(new DurableState(now.ballot(), now.base(), List.copyOf(entries)));
             }
             write(new Write.Entries(now.base().index() + kept + 1, entries.subList(kept, entries.size())));
         }

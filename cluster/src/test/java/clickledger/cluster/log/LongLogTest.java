@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
-import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +36,6 @@ class LongLogTest {
         log.close();
 
         assertThat(describe(new TestLog(disk, trimmed, 2, SEGMENT_BYTES).stored))
-                .isEqualTo(describe(new Stored(Write.Ballot.NONE, trimmed, List.of(entries[2], replacement))));
+                .isEqualTo(describe(new DurableState(Write.Ballot.NONE, trimmed, List.of(entries[2], replacement))));
     }
 }

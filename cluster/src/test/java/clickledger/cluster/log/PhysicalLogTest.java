@@ -13,8 +13,8 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.replica.Done;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
-import clickledger.raft.Stored;
 import clickledger.raft.Voters;
 import clickledger.raft.Write;
 import java.io.IOException;
@@ -82,7 +82,7 @@ class PhysicalLogTest {
         TestLog second = new TestLog(real, Base.EMPTY, 2, LogFolder.SEGMENT_BYTES);
 
         assertThat(describe(second.stored))
-                .isEqualTo(describe(new Stored(Write.Ballot.NONE, TestLog.FOUNDING, List.of(entries))));
+                .isEqualTo(describe(new DurableState(Write.Ballot.NONE, TestLog.FOUNDING, List.of(entries))));
         assertThat(second.stored.entries()).allMatch(entry -> payloadOf(entry).cached() == null);
         assertThat(real.list("log")).containsExactly("log_1", "log_2", "log_inprogress_3", "raft-meta");
         first.close();
@@ -221,7 +221,7 @@ class PhysicalLogTest {
 
         assertThat(disk.list("log")).containsExactly("log_inprogress_3", "raft-meta");
         assertThat(log.synced).isEqualTo(log.writes);
-        Stored stored = open().stored;
+        DurableState stored = open().stored;
         assertThat(stored.base().index()).isEqualTo(3);
         assertThat(stored.entries()).hasSize(2);
         assertThat(stored.ballot()).isEqualTo(new Write.Ballot(1, OTHER));
@@ -318,7 +318,7 @@ class PhysicalLogTest {
                 log.loop.await(log.log.scrub(_ -> CompletableFuture.completedFuture(Done.DONE)));
                 log.close();
 
-                Stored stored = open().stored;
+                DurableState stored = open().stored;
                 assertThat(stored.base().index()).isEqualTo(4);
                 assertThat(stored.entries()).hasSize(2);
                 assertThat(stored.ballot()).isEqualTo(new Write.Ballot(1, OTHER));
@@ -428,7 +428,7 @@ class PhysicalLogTest {
             assertThat(records.toString()).isEqualTo(new String(golden.readAllBytes(), StandardCharsets.US_ASCII));
         }
         assertThat(describe(open().stored))
-                .isEqualTo(describe(new Stored(
+                .isEqualTo(describe(new DurableState(
                         new Write.Ballot(2, OTHER),
                         new Base(8, 2, VOTERS),
                         List.of(new Entry.Change(3, joint), command(3, 6)))));

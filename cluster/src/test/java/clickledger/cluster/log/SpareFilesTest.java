@@ -178,7 +178,7 @@ class SpareFilesTest {
     }
 
     private static String path(long number) {
-        return Segment.pathInSectors("log", number);
+        return LogSegment.pathInSectors("log", number);
     }
 
     /** Each entry takes a file, and leaves a sector for the trim. */

@@ -3,9 +3,9 @@ package clickledger.cluster.log;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.ManualNodeLoop;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ public final class TestLog implements PhysicalLog.MarkStore {
 
     final ManualNodeLoop loop = new ManualNodeLoop();
     final PhysicalLog log;
-    final Stored stored;
+    final DurableState stored;
     Mark mark = Mark.NONE;
     long writes;
     long synced;
@@ -46,7 +46,7 @@ public final class TestLog implements PhysicalLog.MarkStore {
     /** The names of the files that are no spares, the oldest first. */
     public static List<String> segmentsInUse(LogFolder folder) throws IOException {
         List<String> names = new ArrayList<>();
-        for (Segment segment : folder.segments(_ -> {})) {
+        for (LogSegment segment : folder.segments(_ -> {})) {
             if (!segment.readAll(false).isUnused()) {
                 names.add(segment.path().substring(folder.path().length() + 1));
             }
@@ -68,7 +68,7 @@ public final class TestLog implements PhysicalLog.MarkStore {
     }
 
     /** What a test compares, since payloads are known by their identity. */
-    static String describe(Stored stored) {
+    static String describe(DurableState stored) {
         return stored.ballot() + " " + stored.base() + " "
                 + stored.entries().stream().map(TestLog::describe).toList();
     }

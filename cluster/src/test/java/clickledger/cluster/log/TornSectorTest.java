@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A power cut may spoil all of a block that is being written. */
 class TornSectorTest {
     private static final int BLOCK_BYTES = 4096;
-    private static final String FILE = Segment.pathInSectors("log", 1);
+    private static final String FILE = LogSegment.pathInSectors("log", 1);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final SimulatedDisk disk = new SimulatedDisk(random.split());

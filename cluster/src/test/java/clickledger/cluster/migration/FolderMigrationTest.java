@@ -13,9 +13,9 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.SmallFile;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ class FolderMigrationTest {
             ByteBuffer oldMarks = ByteBuffer.wrap(node.config.peek("progress.marks"));
             migrate(node).start();
             for (ShardId shard : shards) {
-                Stored stored = node.open(shard).stored;
+                DurableState stored = node.open(shard).stored;
 
                 assertThat(node.self()).isEqualTo(identity(old, shard));
                 assertThat(new String(old.peek(only(old, shard + "/log/.*/raft-meta")), US_ASCII))

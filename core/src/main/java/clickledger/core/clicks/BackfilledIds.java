@@ -4,9 +4,9 @@ import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Verdicts;
@@ -50,11 +50,11 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
             return Links.NONE;
         }
         BitSet awaited = verdicts.awaited(entry.again(), duplicates, history, stampMs);
-        Set<Lineage.Question> questions = new LinkedHashSet<>();
+        Set<BackfillLineage.Question> questions = new LinkedHashSet<>();
         AttemptRows row = entry.again();
         for (int place = 0; place < awaited.length() && row.next(); place++) {
             if (awaited.get(place)) {
-                questions.add(new Lineage.Question(ClickIds.unpack(row.array(), row.start()), null));
+                questions.add(new BackfillLineage.Question(ClickIds.unpack(row.array(), row.start()), null));
             }
         }
         SortedMap<Integer, Charge> clicks = new TreeMap<>();
@@ -96,9 +96,10 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
             }
         }
         open.entrySet().removeIf(each -> hasExact(each.getValue(), candidates.get(each.getKey()), stampMs));
-        Map<Lineage.Question, Lineage> after = afterEntry(questionsOf(open.values()), lineages, (_, _) -> {});
+        Map<BackfillLineage.Question, BackfillLineage> after =
+                afterEntry(questionsOf(open.values()), lineages, (_, _) -> {});
         open.forEach((place, verdict) -> {
-            Lineage lineage = after.get(questionOf(verdict));
+            BackfillLineage lineage = after.get(questionOf(verdict));
             if (lineage != null) {
                 corrected.set(place);
                 candidates.set(place, lineage.candidates(verdict, stampMs));
@@ -114,11 +115,11 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
                         one -> Objects.equals(verdict.eventTimeMs(), one.click().eventTimeMs()));
     }
 
-    static Lineage.Question questionOf(Verdict verdict) {
-        return new Lineage.Question(verdict.clickId(), verdict.eventTimeMs());
+    static BackfillLineage.Question questionOf(Verdict verdict) {
+        return new BackfillLineage.Question(verdict.clickId(), verdict.eventTimeMs());
     }
 
-    static Set<Lineage.Question> questionsOf(Collection<Verdict> voids) {
+    static Set<BackfillLineage.Question> questionsOf(Collection<Verdict> voids) {
         return voids.stream().map(BackfilledIds::questionOf).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
@@ -131,8 +132,8 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
     }
 
     /** @param linked hears the click and the place of each of the entry's attempts that joins a lineage */
-    private Map<Lineage.Question, Lineage> afterEntry(
-            Set<Lineage.Question> questions, Lineages lineages, ObjIntConsumer<Charge> linked) {
+    private Map<BackfillLineage.Question, BackfillLineage> afterEntry(
+            Set<BackfillLineage.Question> questions, Lineages lineages, ObjIntConsumer<Charge> linked) {
         if (questions.isEmpty()) {
             return Map.of();
         }
@@ -143,24 +144,25 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
                 .filter(attempt -> attempt.backfill() != null)
                 .map(Attempt::clickId)
                 .collect(Collectors.toSet());
-        Set<Lineage.Question> asked = questions.stream()
-                .map(one -> new Lineage.Question(one.clickId(), one.eventTimeMs(), backfilled.contains(one.clickId())))
+        Set<BackfillLineage.Question> asked = questions.stream()
+                .map(one -> new BackfillLineage.Question(
+                        one.clickId(), one.eventTimeMs(), backfilled.contains(one.clickId())))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
-        Map<Lineage, Lineage> copies = new HashMap<>();
-        Map<Lineage.Question, Lineage> after = new HashMap<>();
+        Map<BackfillLineage, BackfillLineage> copies = new HashMap<>();
+        Map<BackfillLineage.Question, BackfillLineage> after = new HashMap<>();
         lineages.answer(history, asked, stampMs).forEach((question, read) -> {
             if (read.lineage() != null) {
                 List<StoredAttempt> ofId = coming.getOrDefault(question.clickId(), List.of());
                 after.put(
-                        new Lineage.Question(question.clickId(), question.eventTimeMs()),
+                        new BackfillLineage.Question(question.clickId(), question.eventTimeMs()),
                         copies.computeIfAbsent(read.lineage(), before -> with(before, ofId, linked)));
             }
         });
         return after;
     }
 
-    private Lineage with(Lineage before, List<StoredAttempt> coming, ObjIntConsumer<Charge> linked) {
-        Lineage after = before.copy();
+    private BackfillLineage with(BackfillLineage before, List<StoredAttempt> coming, ObjIntConsumer<Charge> linked) {
+        BackfillLineage after = before.copy();
         for (StoredAttempt next : coming) {
             linked.accept(Objects.requireNonNullElse(after.add(next), Links.LOST), (int)
                     (next.position() - history.endPosition()));
@@ -169,7 +171,7 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
     }
 
     /** The entry's own valid attempts of these ids. */
-    private Map<String, List<StoredAttempt>> coming(Set<Lineage.Question> questions) {
+    private Map<String, List<StoredAttempt>> coming(Set<BackfillLineage.Question> questions) {
         Set<ByteBuffer> packed = questions.stream()
                 .map(question -> ByteBuffer.wrap(ClickIds.pack(question.clickId())))
                 .collect(Collectors.toSet());

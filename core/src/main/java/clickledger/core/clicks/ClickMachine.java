@@ -10,10 +10,10 @@ import clickledger.core.clicks.outbox.ClosedBatches;
 import clickledger.core.clicks.salting.Batches;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.clicks.salting.RowCounts;
+import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.KnownLineages;
-import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.Links;
@@ -163,7 +163,7 @@ final class ClickMachine implements ShardState {
     /** Notes the ids that turn out to have a lineage. Ordinary attempts give none to the others. */
     private static Lineages noting(Lineages lineages, Set<String> clickIds) {
         return (history, questions, stampMs) -> {
-            Map<Lineage.Question, LineageRead> reads = lineages.answer(history, questions, stampMs);
+            Map<BackfillLineage.Question, LineageRead> reads = lineages.answer(history, questions, stampMs);
             reads.values().stream()
                     .filter(read -> read.lineage() != null)
                     .forEach(read -> clickIds.add(read.clickId()));

@@ -1,7 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.ids.IdIndex;
-import clickledger.core.clicks.verdicts.Lineage;
+import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.LineageSearch;
 import clickledger.core.replica.Loop;
@@ -34,22 +34,22 @@ final class LineageLookups {
     }
 
     /** Goes on from what the replica has read before. */
-    CompletableFuture<Map<Lineage.Question, LineageRead>> answer(
-            SharedSearches.Asker asker, Set<Lineage.Question> questions) {
+    CompletableFuture<Map<BackfillLineage.Question, LineageRead>> answer(
+            SharedSearches.Asker asker, Set<BackfillLineage.Question> questions) {
         return questions.isEmpty()
                 ? CompletableFuture.completedFuture(Map.of())
                 : find(asker, machine.lineages().targets(ids.history(), questions, machine.stampMs()));
     }
 
     /** It fails with {@code OVERLOADED} while the search goes on. */
-    CompletableFuture<Map<Lineage.Question, LineageRead>> find(
+    CompletableFuture<Map<BackfillLineage.Question, LineageRead>> find(
             SharedSearches.Asker asker, List<LineageSearch.Target> targets) {
         List<SharedSearches.Question<LineageSearch.Target>> questions = targets.stream()
                 .map(target ->
                         new SharedSearches.Question<>(target, target.question().clickId(), target, machine.stampMs()))
                 .toList();
         return searches.find(asker, questions).thenApply(answers -> {
-            Map<Lineage.Question, LineageRead> reads = new LinkedHashMap<>();
+            Map<BackfillLineage.Question, LineageRead> reads = new LinkedHashMap<>();
             for (int i = 0; i < targets.size(); i++) {
                 reads.put(targets.get(i).question(), answers.get(i).found());
             }

@@ -14,10 +14,10 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.ClickSpan;
-import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.NearClicks;
@@ -271,10 +271,10 @@ final class VoidLookups {
         }
 
         /** Takes the voids of backfilled ids out of the search. */
-        private void takeLineages(Map<Lineage.Question, LineageRead> reads) {
+        private void takeLineages(Map<BackfillLineage.Question, LineageRead> reads) {
             lineages = List.copyOf(reads.values());
             inexact.forEach((place, verdict) -> {
-                Lineage lineage = requireNonNull(reads.get(BackfilledIds.questionOf(verdict)))
+                BackfillLineage lineage = requireNonNull(reads.get(BackfilledIds.questionOf(verdict)))
                         .lineage();
                 if (lineage != null) {
                     // The screen must know which voids will wait. The read may be from before the latest click.

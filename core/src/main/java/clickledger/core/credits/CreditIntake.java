@@ -9,27 +9,27 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.replica.Rounds;
+import clickledger.core.replica.WriteRounds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** The leader's way from requests to the log. Each of its {@link Rounds} makes one log entry. */
+/** The leader's way from requests to the log. Each of its {@link WriteRounds} makes one log entry. */
 final class CreditIntake {
 
     private final ControlContext control;
     private final ReplicaContext context;
     private final CreditStore store;
     private final LongSupplier nextStampMs;
-    private final Rounds<Store, Outcomes> rounds;
+    private final WriteRounds<Store, Outcomes> rounds;
 
     CreditIntake(ControlContext control, CreditStore store, LongSupplier nextStampMs) {
         this.control = control;
         this.context = control.replica();
         this.store = store;
         this.nextStampMs = nextStampMs;
-        rounds = new Rounds<>(
+        rounds = new WriteRounds<>(
                 context,
                 "credits",
                 requests -> store.room()

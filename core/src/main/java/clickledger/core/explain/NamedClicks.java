@@ -4,9 +4,9 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.StoredAttempt;
+import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
-import clickledger.core.clicks.verdicts.Lineage;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.clicks.verdicts.NearClicks;
 import clickledger.core.explain.LookUpClicks.Name;
@@ -46,10 +46,10 @@ record NamedClicks(IdHistory history, Function<String, @Nullable KnownClick> lat
     }
 
     private Map<Name, List<KnownClick>> nearest(List<Name> names) {
-        Map<String, Lineage> lineages = Lineages.read(
+        Map<String, BackfillLineage> lineages = Lineages.read(
                 history,
                 names.stream()
-                        .map(name -> new Lineage.Question(name.clickId(), name.eventTimeMs()))
+                        .map(name -> new BackfillLineage.Question(name.clickId(), name.eventTimeMs()))
                         .distinct()
                         .toList(),
                 nowMs);
@@ -57,7 +57,7 @@ record NamedClicks(IdHistory history, Function<String, @Nullable KnownClick> lat
         Map<Name, List<Long>> timesMs = new LinkedHashMap<>();
         Map<Name, NearClicks.Target> targets = new LinkedHashMap<>();
         for (Name name : names) {
-            Lineage lineage = lineages.get(name.clickId());
+            BackfillLineage lineage = lineages.get(name.clickId());
             Long timeMs = name.eventTimeMs();
             if (lineage != null) {
                 timesMs.put(name, choose(name, lineage.candidates(timeMs, nowMs)));

@@ -50,7 +50,7 @@ final class Adjuster {
 
     private final ReplicaContext context;
     private final int period;
-    private final Waits waits;
+    private final SealWaits waits;
     private final List<Recounter> recounters;
     private final List<Recounter> secondOpinions;
 
@@ -65,7 +65,7 @@ final class Adjuster {
     /** A scan of a large period takes minutes, but a lost message shouldn't: it doubles whenever it runs out. */
     private long timeoutMs = FIRST_TIMEOUT_MS;
 
-    Adjuster(ReplicaContext context, int period, Waits waits, List<Recounter> recounters) {
+    Adjuster(ReplicaContext context, int period, SealWaits waits, List<Recounter> recounters) {
         this.context = context;
         this.period = period;
         this.waits = waits;

@@ -31,14 +31,14 @@ final class CreditBilling {
     private final CreditKeeper credits;
     private final int period;
     private final long firstNumber;
-    private final Waits waits;
+    private final SealWaits waits;
 
     /** None for a cluster that has never had a credit. */
     private ByShard<CreditPostings> postings = ByShard.none();
 
     private Seal.@Nullable Credits sealed;
 
-    CreditBilling(ReplicaContext context, CreditKeeper credits, int period, @Nullable Seal previous, Waits waits) {
+    CreditBilling(ReplicaContext context, CreditKeeper credits, int period, @Nullable Seal previous, SealWaits waits) {
         this.context = context;
         this.credits = credits;
         this.period = period;

@@ -49,7 +49,7 @@ final class Sealer {
     private final int period;
     private final SealChain chain;
     private final TermScope term;
-    private final Waits waits;
+    private final SealWaits waits;
     private final List<ShardId> ledgers;
     private final SealBasis basis;
     private final CreditBilling credits;
@@ -78,7 +78,7 @@ final class Sealer {
         this.period = period;
         this.chain = chain;
         this.term = new TermScope(context.loop());
-        this.waits = new Waits(context.loop(), term);
+        this.waits = new SealWaits(context.loop(), term);
         this.ledgers = context.shardMap().ledgerShards();
 
         this.basis = new SealBasis(control);
@@ -122,7 +122,7 @@ final class Sealer {
         term.execute(this::awaitCut);
         term.execute(this::dropInherited);
         // A lost history mostly comes with a new leader here. Its day is then sealed anew before the next cut.
-        Waits check = new Waits(context.loop(), term);
+        SealWaits check = new SealWaits(context.loop(), term);
         term.execute(() -> context.loop().orStop(check.until("the last seal", () -> basis.requireKept(chain))));
     }
 

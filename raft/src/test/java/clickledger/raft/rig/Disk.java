@@ -1,8 +1,8 @@
 package clickledger.raft.rig;
 
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
-import clickledger.raft.Stored;
 import clickledger.raft.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ public final class Disk {
     /** All that is durable, which the boot mark is not. */
     public record Image(Write.Ballot ballot, History log, Base checkpoint) {}
 
-    public Disk(Stored stored) {
+    public Disk(DurableState stored) {
         ballot = stored.ballot();
         log = new History(stored.base(), stored.entries()).copy();
         checkpoint = stored.base();
@@ -93,8 +93,8 @@ public final class Disk {
         }
     }
 
-    Stored stored() {
-        return new Stored(ballot, log.base(), List.copyOf(log.entries()));
+    DurableState stored() {
+        return new DurableState(ballot, log.base(), List.copyOf(log.entries()));
     }
 
     private void apply(Write write) {

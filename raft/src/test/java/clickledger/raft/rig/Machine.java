@@ -1,14 +1,14 @@
 package clickledger.raft.rig;
 
 import clickledger.raft.Base;
-import clickledger.raft.Effects;
+import clickledger.raft.DurableState;
 import clickledger.raft.Inquiry;
-import clickledger.raft.Leader;
 import clickledger.raft.Log;
+import clickledger.raft.MemberEffects;
 import clickledger.raft.MemberId;
 import clickledger.raft.Message;
 import clickledger.raft.Raft;
-import clickledger.raft.Stored;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.Tuning;
 import clickledger.raft.Write;
 import java.util.function.Consumer;
@@ -38,11 +38,11 @@ public final class Machine {
     private final World world;
     private final Disk disk;
     private Raft raft;
-    private Leader latestLead;
+    private RaftLeader latestLead;
     private long wantedCheckpoint = -1;
     private long run;
 
-    public Machine(MemberId id, Stored stored, Tuning tuning, World world) {
+    public Machine(MemberId id, DurableState stored, Tuning tuning, World world) {
         this.id = id;
         this.tuning = tuning;
         this.world = world;
@@ -132,7 +132,7 @@ public final class Machine {
     }
 
     /** Asks something of its latest leadership, even if that has ended, as a host that has not looked yet would. */
-    public boolean ask(Predicate<Leader> request) {
+    public boolean ask(Predicate<RaftLeader> request) {
         if (latestLead == null) {
             return false;
         }
@@ -141,7 +141,7 @@ public final class Machine {
         return accepted;
     }
 
-    public void tell(Consumer<Leader> order) {
+    public void tell(Consumer<RaftLeader> order) {
         ask(leader -> {
             order.accept(leader);
             return true;
@@ -167,7 +167,7 @@ public final class Machine {
         return id.toString();
     }
 
-    private final class Wiring implements Effects {
+    private final class Wiring implements MemberEffects {
         @Override
         public void send(MemberId to, Message message) {
             world.sent(Machine.this, new Letter(id, to, message, run));

@@ -3,12 +3,12 @@ package clickledger.raft.rig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
-import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Message;
-import clickledger.raft.Stored;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.Tuning;
 import clickledger.raft.Write;
 import java.util.ArrayList;
@@ -138,7 +138,7 @@ public final class Story {
         for (int i = 0; i < ticks; i++) {
             for (Machine machine : side) {
                 machine.tick();
-                machine.tell(Leader::heartbeat);
+                machine.tell(RaftLeader::heartbeat);
                 settle(side);
             }
             mail.removeIf(letter -> ids.contains(letter.from()));
@@ -276,7 +276,7 @@ public final class Story {
     public void spread(Machine leader, Machine... followers) {
         Machine[] side = Stream.concat(Stream.of(leader), Stream.of(followers)).toArray(Machine[]::new);
         settle(side);
-        leader.tell(Leader::heartbeat);
+        leader.tell(RaftLeader::heartbeat);
         settle(side);
         loseAllMail();
     }
@@ -327,7 +327,7 @@ public final class Story {
     }
 
     private Machine add(MemberId id, Base base) {
-        Machine machine = new Machine(id, Stored.startingAt(base), tuning, world);
+        Machine machine = new Machine(id, DurableState.startingAt(base), tuning, world);
         machines.add(machine);
         machine.start();
         return machine;

@@ -3,11 +3,11 @@ package clickledger.raft.search;
 import static clickledger.raft.rig.Safety.require;
 
 import clickledger.raft.Base;
+import clickledger.raft.DurableState;
 import clickledger.raft.Entry;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Raft;
-import clickledger.raft.Stored;
 import clickledger.raft.Tuning;
 import clickledger.raft.Write;
 import clickledger.raft.rig.Letter;
@@ -37,7 +37,7 @@ final class Replay implements Machine.World {
         this.bounds = bounds;
         Base founding = Base.founding(Bounds.ids(bounds.voters().getFirst()));
         machine = new Machine(
-                id, Stored.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY), TUNING, this);
+                id, DurableState.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY), TUNING, this);
         machine.start();
     }
 

@@ -1,8 +1,8 @@
 package clickledger.raft.simulation;
 
-import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Text;
 import clickledger.raft.simulation.Simulation.Host;
@@ -15,7 +15,7 @@ import java.util.Map;
 /** All that a host may ask of its member, with none of a real host's caution. */
 final class Clients {
     private final Simulation world;
-    private final Map<Leader, Integer> openReads = new HashMap<>();
+    private final Map<RaftLeader, Integer> openReads = new HashMap<>();
     private int commands;
     private int answeredReads;
 

@@ -1,9 +1,9 @@
 package clickledger.raft.simulation;
 
-import clickledger.raft.Leader;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.Raft;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.Voters;
 import clickledger.raft.rig.History;
 import clickledger.raft.rig.Safety;
@@ -176,7 +176,7 @@ final class Recovery {
     private boolean findLeader(Predicate<Host> eligible) {
         List<Host> up = alive.stream().filter(host -> host.machine.isUp()).toList();
         for (Host host : up) {
-            Leader lead = host.machine.raft().leader();
+            RaftLeader lead = host.machine.raft().leader();
             Log log = host.machine.log();
             if (lead != null
                     && eligible.test(host)

@@ -1,9 +1,9 @@
 package clickledger.raft.simulation;
 
 import clickledger.raft.Base;
-import clickledger.raft.Leader;
+import clickledger.raft.DurableState;
 import clickledger.raft.MemberId;
-import clickledger.raft.Stored;
+import clickledger.raft.RaftLeader;
 import clickledger.raft.Testimony;
 import clickledger.raft.Write;
 import clickledger.raft.rig.Letter;
@@ -71,7 +71,7 @@ final class Simulation implements Machine.World {
                 .toList();
         Base founding = Base.founding(ids.subList(0, weather.founders()));
         for (MemberId id : ids) {
-            Stored stored = Stored.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY);
+            DurableState stored = DurableState.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY);
             Host host = new Host(new Machine(id, stored, weather.tuning(), this));
             host.syncTicks = random.nextInt(weather.syncTicks() + 1);
             hosts.add(host);
@@ -105,7 +105,7 @@ final class Simulation implements Machine.World {
                 }
                 host.machine.tick();
                 if (now % HEARTBEAT_TICKS == 0) {
-                    host.machine.tell(Leader::heartbeat);
+                    host.machine.tell(RaftLeader::heartbeat);
                 }
                 work.accept(host);
                 fetchCheckpoint(host);

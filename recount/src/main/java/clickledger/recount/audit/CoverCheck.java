@@ -1,7 +1,7 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
-import clickledger.recount.HandOver;
+import clickledger.recount.KeyTransfer;
 import clickledger.recount.ShardShare;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,10 +16,10 @@ final class CoverCheck {
     static void run(SealedPeriod seal) {
         int firstShards = seal.clickShards().size() - seal.handOvers().size();
         require(firstShards > 0);
-        List<List<HandOver>> histories = new ArrayList<>(Collections.nCopies(firstShards, List.of()));
-        for (HandOver next : seal.handOvers()) {
+        List<List<KeyTransfer>> histories = new ArrayList<>(Collections.nCopies(firstShards, List.of()));
+        for (KeyTransfer next : seal.handOvers()) {
             require(next.child() == histories.size() && next.parent() >= 0 && next.parent() < next.child());
-            List<HandOver> before = histories.get(next.parent());
+            List<KeyTransfer> before = histories.get(next.parent());
             require(new ShardShare(next.parent(), firstShards, before)
                             .lastKeys()
                             .equals(new ShardShare.Keys(next.fromKey(), next.endKey()))
@@ -28,7 +28,7 @@ final class CoverCheck {
                     && before.stream()
                             .allMatch(earlier ->
                                     earlier.stampMs() < next.stampMs() && earlier.position() <= next.position()));
-            List<HandOver> after =
+            List<KeyTransfer> after =
                     Stream.concat(before.stream(), Stream.of(next)).toList();
             histories.set(next.parent(), after);
             histories.add(after);

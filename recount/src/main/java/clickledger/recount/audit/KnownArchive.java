@@ -1,7 +1,7 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
-import clickledger.recount.HandOver;
+import clickledger.recount.KeyTransfer;
 import clickledger.recount.SegmentFiles;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class KnownArchive {
     void add(Export export, int shard, List<SegmentFiles> segments) {
         LocalDate period = export.seal().period();
         SortedMap<Long, SegmentFiles> known = shards.computeIfAbsent(shard, _ -> new TreeMap<>());
-        for (HandOver birth : export.seal().clickShare(shard).handOvers()) {
+        for (KeyTransfer birth : export.seal().clickShare(shard).handOvers()) {
             if (birth.child() == shard) {
                 segments(birth.parent()).stream()
                         .filter(segment -> segment.endPosition() <= birth.position())

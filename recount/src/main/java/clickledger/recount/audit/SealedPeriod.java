@@ -1,7 +1,7 @@
 package clickledger.recount.audit;
 
 import clickledger.recount.BrokenArchiveException;
-import clickledger.recount.HandOver;
+import clickledger.recount.KeyTransfer;
 import clickledger.recount.PeriodBorders;
 import clickledger.recount.Rules;
 import clickledger.recount.ServiceDays;
@@ -75,9 +75,9 @@ public record SealedPeriod(
             @Nullable Long rowsDigestFrom,
             @Nullable String rowsDigest,
             @Nullable List<CarriedFile> carried,
-            @Nullable List<HandOver> handOvers,
+            @Nullable List<KeyTransfer> handOvers,
             @Nullable List<CarriedFile> sources) {
-        List<HandOver> handOversOrNone() {
+        List<KeyTransfer> handOversOrNone() {
             return Objects.requireNonNullElse(handOvers, List.of());
         }
 
@@ -155,11 +155,11 @@ public record SealedPeriod(
     }
 
     /** Each has the number that follows its elder's. */
-    List<HandOver> handOvers() {
+    List<KeyTransfer> handOvers() {
         return clickShards.stream()
                 .flatMap(shard -> shard.handOversOrNone().stream())
                 .distinct()
-                .sorted(Comparator.comparingInt(HandOver::child))
+                .sorted(Comparator.comparingInt(KeyTransfer::child))
                 .toList();
     }
 

@@ -6,7 +6,7 @@ import clickledger.core.ledger.budgets.BudgetChange;
 import clickledger.core.ledger.budgets.BudgetChange.Kind;
 import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.ledger.budgets.CampaignDay;
-import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.ledger.budgets.CampaignStanding;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -110,7 +110,7 @@ public record CampaignRoutes(NodeServices node) {
             @Nullable Long lifetimeMicros,
             @Nullable Long lifetimeLeftMicros) {
         static Campaign of(BudgetRequests.Standing standing) {
-            CampaignSpend spend = standing.spend();
+            CampaignStanding spend = standing.spend();
             return new Campaign(
                     new CampaignId(spend.campaignId()),
                     spend.version(),

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.budgets.BudgetRequests.ReadSpending;
 import clickledger.core.ledger.budgets.BudgetRequests.Spending;
-import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.ledger.budgets.CampaignStanding;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
@@ -53,7 +53,7 @@ public record CampaignSpendRoute(NodeServices node) {
             @Nullable Long dailyMicros,
             @Nullable Long dailyLeftMicros,
             @Nullable Long lifetimeLeftMicros) {
-        static Spend of(CampaignSpend spend) {
+        static Spend of(CampaignStanding spend) {
             return new Spend(
                     new Id(spend.advertiserId()),
                     new CampaignId(spend.campaignId()),
@@ -186,7 +186,7 @@ public record CampaignSpendRoute(NodeServices node) {
             if (answer.moment() == 0) {
                 break;
             }
-            List<CampaignSpend> rows = answer.unpack();
+            List<CampaignStanding> rows = answer.unpack();
             rows.forEach(row -> campaigns.add(Spend.of(row)));
             watermarkMs = Math.min(watermarkMs, answer.watermarkMs());
             long began = turn == null ? answer.moment() : turn.moment();

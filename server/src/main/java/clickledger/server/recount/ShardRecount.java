@@ -21,9 +21,9 @@ import clickledger.core.sealing.Seal;
 import clickledger.recount.BrokenArchiveException;
 import clickledger.recount.CarriedRows;
 import clickledger.recount.Counts;
-import clickledger.recount.HandOver;
 import clickledger.recount.Hashing;
 import clickledger.recount.IndexLenders;
+import clickledger.recount.KeyTransfer;
 import clickledger.recount.Limits;
 import clickledger.recount.Notes;
 import clickledger.recount.OldRows;
@@ -333,7 +333,7 @@ final class ShardRecount implements AutoCloseable {
                 id.index(),
                 firstShards,
                 window.ancestry().births().stream()
-                        .map(birth -> new HandOver(
+                        .map(birth -> new KeyTransfer(
                                 birth.parent().index(),
                                 birth.child().index(),
                                 birth.keys().from(),

@@ -13,16 +13,16 @@ import java.util.List;
 /** The columns of an attempts file. */
 final class AttemptTable {
     static final String NAME = "attempts";
-    static final List<Column> SCHEMA = List.of(
-            Column.integer("position"),
-            Column.integer("stamp_ms"),
-            new Column("click_id", Column.Kind.KEY, false),
-            new Column("advertiser_id", Column.Kind.NUMBER_ID, false),
-            new Column("ad_id", Column.Kind.NUMBER_ID, false),
-            Column.integer(Column.EVENT_TIME),
-            Column.integer("cost_micros"),
-            new Column("source", Column.Kind.LABEL, true),
-            Column.text("backfill").orNull().since(5));
+    static final List<ParquetColumn> SCHEMA = List.of(
+            ParquetColumn.integer("position"),
+            ParquetColumn.integer("stamp_ms"),
+            new ParquetColumn("click_id", ParquetColumn.Kind.KEY, false),
+            new ParquetColumn("advertiser_id", ParquetColumn.Kind.NUMBER_ID, false),
+            new ParquetColumn("ad_id", ParquetColumn.Kind.NUMBER_ID, false),
+            ParquetColumn.integer(ParquetColumn.EVENT_TIME),
+            ParquetColumn.integer("cost_micros"),
+            new ParquetColumn("source", ParquetColumn.Kind.LABEL, true),
+            ParquetColumn.text("backfill").orNull().since(5));
 
     static final int POSITION = 0;
     static final int STAMP = 1;

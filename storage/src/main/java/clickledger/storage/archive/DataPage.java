@@ -41,7 +41,7 @@ final class DataPage {
     private int textsStart;
 
     /** @param content padded as {@link BitPacking} needs */
-    DataPage(Column column, ByteReader content, int firstRow, int rows, @Nullable Entries dictionary) {
+    DataPage(ParquetColumn column, ByteReader content, int firstRow, int rows, @Nullable Entries dictionary) {
         this.firstRow = firstRow;
         this.rows = rows;
         this.dictionary = dictionary;

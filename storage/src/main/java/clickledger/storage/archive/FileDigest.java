@@ -28,7 +28,7 @@ final class FileDigest {
         weights = new long[Math.min(rows, GROUP_ROWS)];
     }
 
-    static long of(FileStore store, @Nullable ArchiveFile file, List<Column> schema, ReadCache cache) {
+    static long of(FileStore store, @Nullable ArchiveFile file, List<ParquetColumn> schema, ReadCache cache) {
         if (file == null) {
             return 0;
         }
@@ -44,7 +44,7 @@ final class FileDigest {
     }
 
     /** For a file that no manifest describes. The hash in its name vouches for it. */
-    static Found describe(FileStore store, FileRef ref, List<Column> schema, ReadCache cache) {
+    static Found describe(FileStore store, FileRef ref, List<ParquetColumn> schema, ReadCache cache) {
         HashedFile stored = new HashedFile(store, ref);
         long rows = PageIndex.footerOf(stored).getNum_rows();
         stored.check(rows > 0 && rows <= Integer.MAX_VALUE, "it has a strange number of rows");
@@ -61,7 +61,7 @@ final class FileDigest {
                 reader.integer(AttemptTable.STAMP, file.rows() - 1));
     }
 
-    private static FileDigest read(HashedFile stored, ArchiveFile file, List<Column> schema, ReadCache cache) {
+    private static FileDigest read(HashedFile stored, ArchiveFile file, List<ParquetColumn> schema, ReadCache cache) {
         // Nothing vouches for the file yet, so its index must not reach the cache.
         PageIndex index = new PageIndex(stored, schema, file.rows());
         ParquetReader reader = new ParquetReader(stored, file, schema, cache, index);
@@ -79,7 +79,7 @@ final class FileDigest {
         return sum;
     }
 
-    private void add(Column column, DataPage page, int firstRow, int values) {
+    private void add(ParquetColumn column, DataPage page, int firstRow, int values) {
         int inGroup = firstRow % GROUP_ROWS;
         if (column.name().equals("position")) {
             for (int i = 0; i < values; i++) {
@@ -90,7 +90,7 @@ final class FileDigest {
         } else {
             digest += weighedSum(Digests.code(column.name()), codes, values, weights, inGroup);
         }
-        if (column.name().equals(Column.EVENT_TIME)) {
+        if (column.name().equals(ParquetColumn.EVENT_TIME)) {
             noteEventTimes(values);
         }
     }

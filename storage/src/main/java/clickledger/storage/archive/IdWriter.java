@@ -23,7 +23,7 @@ final class IdWriter extends TextWriter {
     private boolean isTrial;
     private boolean areRandom;
 
-    IdWriter(Column column, ParquetLayout layout, PageEncoder encoder) {
+    IdWriter(ParquetColumn column, ParquetLayout layout, PageEncoder encoder) {
         super(column, layout.pageRows(column), encoder);
         hasUuidPages = layout.hasUuidPages();
         halves = new long[2 * pageRows];

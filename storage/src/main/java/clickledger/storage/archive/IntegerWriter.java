@@ -7,13 +7,13 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a column of 64-bit integers. */
-class IntegerWriter extends ColumnWriter {
+class IntegerWriter extends ParquetColumnWriter {
     private long groupMin = Long.MAX_VALUE;
     private long groupMax = Long.MIN_VALUE;
     private long fileMin = Long.MAX_VALUE;
     private long fileMax = Long.MIN_VALUE;
 
-    IntegerWriter(Column column, int pageRows, PageEncoder encoder) {
+    IntegerWriter(ParquetColumn column, int pageRows, PageEncoder encoder) {
         super(column, pageRows, encoder);
     }
 

@@ -29,7 +29,7 @@ final class LabelWriter extends TextWriter {
 
     private boolean isFull;
 
-    LabelWriter(Column column, int pageRows, PageEncoder encoder) {
+    LabelWriter(ParquetColumn column, int pageRows, PageEncoder encoder) {
         super(column, pageRows, encoder);
     }
 

@@ -22,7 +22,7 @@ final class NumberIdWriter extends IntegerWriter {
     /** While gathered entries are written, their width. Otherwise 0. */
     private int entryBits;
 
-    NumberIdWriter(Column column, int pageRows, PageEncoder encoder) {
+    NumberIdWriter(ParquetColumn column, int pageRows, PageEncoder encoder) {
         super(column, pageRows, encoder);
         entryOf.defaultReturnValue(-1);
     }

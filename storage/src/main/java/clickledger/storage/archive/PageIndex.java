@@ -20,7 +20,7 @@ final class PageIndex {
     private static final int TRAILER_BYTES = 8;
     private static final int CHUNK_OVERHEAD_BYTES = 64;
 
-    private final List<Column> schema;
+    private final List<ParquetColumn> schema;
     private final ParquetLayout layout;
     private final int rows;
     private final List<Chunk> chunks;
@@ -28,7 +28,7 @@ final class PageIndex {
     /** For each chunk, where its pages start and the last ends, counted from the first. */
     private final AtomicReferenceArray<int[]> bounds;
 
-    PageIndex(StoredFile file, List<Column> table, int rows) {
+    PageIndex(StoredFile file, List<ParquetColumn> table, int rows) {
         this.rows = rows;
         FileMetaData footer = footerOf(file);
         layout = layoutOf(file, footer);

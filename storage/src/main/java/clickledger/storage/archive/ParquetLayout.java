@@ -41,25 +41,25 @@ enum ParquetLayout {
     }
 
     /** The columns of a table that a file of this format has. */
-    List<Column> columnsOf(List<Column> table) {
+    List<ParquetColumn> columnsOf(List<ParquetColumn> table) {
         return table.stream()
                 .filter(column -> column.sinceFormat() <= Integer.parseInt(format))
                 .toList();
     }
 
     /** A power of two, and at most {@link #PAGE_ROWS}. */
-    int pageRows(Column column) {
-        return column.kind() == Column.Kind.KEY ? keyPageRows : PAGE_ROWS;
+    int pageRows(ParquetColumn column) {
+        return column.kind() == ParquetColumn.Kind.KEY ? keyPageRows : PAGE_ROWS;
     }
 
     boolean hasUuidPages() {
         return this == FORMAT_3 || this == FORMAT_4 || this == FORMAT_5;
     }
 
-    boolean hasDictionary(Column column) {
-        return column.kind() == Column.Kind.NUMBER_ID
+    boolean hasDictionary(ParquetColumn column) {
+        return column.kind() == ParquetColumn.Kind.NUMBER_ID
                 ? this == FORMAT_4 || this == FORMAT_5
-                : dictionaries && column.kind() == Column.Kind.LABEL;
+                : dictionaries && column.kind() == ParquetColumn.Kind.LABEL;
     }
 
     static byte[] magic() {

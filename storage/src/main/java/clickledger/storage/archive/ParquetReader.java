@@ -19,7 +19,7 @@ final class ParquetReader {
 
     private final StoredFile file;
     private final ArchiveFile listed;
-    private final List<Column> schema;
+    private final List<ParquetColumn> schema;
     private final ReadCache cache;
     private PageIndex index;
 
@@ -38,13 +38,13 @@ final class ParquetReader {
     private final int[] dictionaryGroups;
     private int lastIdRow = -UuidPage.ROWS;
 
-    ParquetReader(FileStore store, ArchiveFile listed, List<Column> schema, ReadCache cache) {
+    ParquetReader(FileStore store, ArchiveFile listed, List<ParquetColumn> schema, ReadCache cache) {
         StoredFile file = new StoredFile(store, listed.ref());
         this(file, listed, schema, cache, cache.pageIndex(listed, () -> new PageIndex(file, schema, listed.rows())));
         indexMayBeOld = true;
     }
 
-    ParquetReader(StoredFile file, ArchiveFile listed, List<Column> schema, ReadCache cache, PageIndex index) {
+    ParquetReader(StoredFile file, ArchiveFile listed, List<ParquetColumn> schema, ReadCache cache, PageIndex index) {
         this.file = file;
         this.listed = listed;
         this.schema = schema;
@@ -134,7 +134,7 @@ final class ParquetReader {
     }
 
     private DataPage decode(int number, int row, Stored stored) {
-        Column column = schema.get(number);
+        ParquetColumn column = schema.get(number);
         int firstRow = row & -index.layout().pageRows(column);
         int rows = Math.min(index.layout().pageRows(column), listed.rows() - firstRow);
         boolean hasEntries = stored.header().encoding() == Encoding.RLE_DICTIONARY && index.hasDictionary(number, row);
@@ -196,7 +196,7 @@ final class ParquetReader {
         return new Stored(header, in.array(), in.position(), in.position() + in.remaining());
     }
 
-    private ByteReader content(Column column, Stored stored, ByteWriter buffer) {
+    private ByteReader content(ParquetColumn column, Stored stored, ByteWriter buffer) {
         ByteReader content = column.codec() == CompressionCodec.ZSTD
                 ? cache.decompress(stored.bytes(), stored.start(), stored.end() - stored.start(), buffer)
                 : new ByteReader(stored.bytes(), stored.start(), stored.end());

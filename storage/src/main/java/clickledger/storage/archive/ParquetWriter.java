@@ -25,20 +25,20 @@ final class ParquetWriter implements AutoCloseable {
 
     private final ParquetLayout layout;
     private final int shortestPageRows;
-    private final List<Column> schema;
+    private final List<ParquetColumn> schema;
     private final PageEncoder encoder = new PageEncoder();
-    private final ColumnWriter[] columns;
+    private final ParquetColumnWriter[] columns;
     private final List<byte[]> parts = new ArrayList<>();
-    private final List<ColumnWriter.Chunk> chunks = new ArrayList<>();
+    private final List<ParquetColumnWriter.Chunk> chunks = new ArrayList<>();
     private final List<RowGroup> groups = new ArrayList<>();
     private long sizeBytes;
     private int rows;
 
-    ParquetWriter(ParquetLayout layout, List<Column> schema) {
+    ParquetWriter(ParquetLayout layout, List<ParquetColumn> schema) {
         this.layout = layout;
         shortestPageRows = schema.stream().mapToInt(layout::pageRows).min().orElseThrow();
         this.schema = schema;
-        columns = schema.stream().map(this::writerOf).toArray(ColumnWriter[]::new);
+        columns = schema.stream().map(this::writerOf).toArray(ParquetColumnWriter[]::new);
         append(ParquetLayout.magic());
     }
 
@@ -84,7 +84,7 @@ final class ParquetWriter implements AutoCloseable {
         if (rows % ParquetLayout.GROUP_ROWS != 0) {
             endGroup(rows % ParquetLayout.GROUP_ROWS);
         }
-        for (ColumnWriter.Chunk chunk : chunks) {
+        for (ParquetColumnWriter.Chunk chunk : chunks) {
             chunk.metadata().setOffset_index_offset(sizeBytes).setOffset_index_length(chunk.offsetIndex().length);
             append(chunk.offsetIndex());
         }
@@ -101,7 +101,7 @@ final class ParquetWriter implements AutoCloseable {
         encoder.close();
     }
 
-    private ColumnWriter writerOf(Column column) {
+    private ParquetColumnWriter writerOf(ParquetColumn column) {
         int pageRows = layout.pageRows(column);
         return switch (column.kind()) {
             case INTEGER, NUMBER_ID ->
@@ -118,7 +118,7 @@ final class ParquetWriter implements AutoCloseable {
 
     /** Ends the pages that are full, or at the end of the file those that are begun. */
     private void endPages(boolean atEnd) {
-        for (ColumnWriter column : columns) {
+        for (ParquetColumnWriter column : columns) {
             int pageRows = column.pageRows;
             if ((rows % pageRows != 0) == atEnd) {
                 column.endPage(atEnd ? rows % pageRows : pageRows);
@@ -129,8 +129,8 @@ final class ParquetWriter implements AutoCloseable {
     private void endGroup(int groupRows) {
         List<ColumnChunk> metadata = new ArrayList<>();
         long uncompressedBytes = 0;
-        for (ColumnWriter column : columns) {
-            ColumnWriter.Chunk chunk = column.endChunk(sizeBytes);
+        for (ParquetColumnWriter column : columns) {
+            ParquetColumnWriter.Chunk chunk = column.endChunk(sizeBytes);
             chunk.pages().forEach(this::append);
             chunks.add(chunk);
             metadata.add(chunk.metadata());

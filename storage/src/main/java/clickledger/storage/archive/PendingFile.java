@@ -16,10 +16,10 @@ final class PendingFile implements AutoCloseable {
     private List<byte[]> parts = List.of();
     private @Nullable String sha256;
 
-    PendingFile(ParquetLayout layout, String table, List<Column> schema) {
+    PendingFile(ParquetLayout layout, String table, List<ParquetColumn> schema) {
         this.table = table;
         writer = new ParquetWriter(layout, layout.columnsOf(schema));
-        eventTimesMs = writer.integers(Column.indexOf(Column.EVENT_TIME, schema));
+        eventTimesMs = writer.integers(ParquetColumn.indexOf(ParquetColumn.EVENT_TIME, schema));
     }
 
     ParquetWriter writer() {

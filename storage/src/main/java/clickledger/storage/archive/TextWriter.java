@@ -8,10 +8,10 @@ import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a column of text. A page is its values' lengths, followed by all their bytes. */
-class TextWriter extends ColumnWriter {
+class TextWriter extends ParquetColumnWriter {
     private final ByteWriter texts = new ByteWriter(0);
 
-    TextWriter(Column column, int pageRows, PageEncoder encoder) {
+    TextWriter(ParquetColumn column, int pageRows, PageEncoder encoder) {
         super(column, pageRows, encoder);
     }
 

@@ -8,18 +8,18 @@ import java.util.Locale;
 /** The columns of a verdicts file. */
 final class VerdictTable {
     static final String NAME = "verdicts";
-    static final List<Column> SCHEMA = List.of(
-            Column.integer("position"),
-            Column.integer("stamp_ms"),
-            Column.text("verdict_id"),
-            Column.text("click_id"),
-            Column.text("action"),
-            Column.text("reason").orNull(),
-            Column.integer(Column.EVENT_TIME).orNull(),
-            Column.text("author"),
-            Column.integer("advertiser_id").orNull().since(3),
-            Column.text("public_reason").orNull().since(3),
-            Column.integer("rules_version").since(3));
+    static final List<ParquetColumn> SCHEMA = List.of(
+            ParquetColumn.integer("position"),
+            ParquetColumn.integer("stamp_ms"),
+            ParquetColumn.text("verdict_id"),
+            ParquetColumn.text("click_id"),
+            ParquetColumn.text("action"),
+            ParquetColumn.text("reason").orNull(),
+            ParquetColumn.integer(ParquetColumn.EVENT_TIME).orNull(),
+            ParquetColumn.text("author"),
+            ParquetColumn.integer("advertiser_id").orNull().since(3),
+            ParquetColumn.text("public_reason").orNull().since(3),
+            ParquetColumn.integer("rules_version").since(3));
 
     static final int POSITION = 0;
     private static final int STAMP = 1;

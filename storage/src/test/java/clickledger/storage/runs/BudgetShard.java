@@ -12,7 +12,7 @@ import clickledger.core.ledger.Page;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.ledger.budgets.BudgetChange;
 import clickledger.core.ledger.budgets.BudgetRequests;
-import clickledger.core.ledger.budgets.CampaignSpend;
+import clickledger.core.ledger.budgets.CampaignStanding;
 import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.model.BillingCalendar;
@@ -34,7 +34,7 @@ import java.util.Set;
 final class BudgetShard {
     final TestShard shard;
     final List<BudgetModel.Cost> costs = new ArrayList<>();
-    private final Map<List<Long>, CampaignSpend> followed = new HashMap<>();
+    private final Map<List<Long>, CampaignStanding> followed = new HashMap<>();
     private final Set<BudgetRequests.ListChanges> keys = new HashSet<>();
     private long batches;
     private long watermarkMs;
@@ -120,8 +120,8 @@ final class BudgetShard {
                 .periods();
     }
 
-    private List<CampaignSpend> listed(long advertiserId) {
-        List<CampaignSpend> all = new ArrayList<>();
+    private List<CampaignStanding> listed(long advertiserId) {
+        List<CampaignStanding> all = new ArrayList<>();
         for (Long from = 0L; from != null; ) {
             BudgetRequests.Campaigns page = shard.call(new BudgetRequests.ListCampaigns(advertiserId, from, 2));
             page.campaigns().forEach(campaign -> all.add(campaign.spend()));
@@ -145,7 +145,7 @@ final class BudgetShard {
         for (boolean more = true; more; ) {
             BudgetRequests.Spending page = shard.call(read);
             began = began == 0 ? page.moment() : began;
-            for (CampaignSpend row : page.unpack()) {
+            for (CampaignStanding row : page.unpack()) {
                 followed.put(List.of(row.advertiserId(), row.campaignId()), row);
                 read = new BudgetRequests.ReadSpending(moment, row.advertiserId(), row.campaignId(), 2);
                 rows++;

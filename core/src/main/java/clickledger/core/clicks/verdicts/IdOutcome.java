@@ -21,14 +21,14 @@ public final class IdOutcome {
     private final Map<Long, Charge> clicksByAttemptTime = new HashMap<>();
     private final Map<String, VerdictKey> keys = new HashMap<>();
     private final VerdictHistory history = new VerdictHistory();
-    private final Lineage lineage;
+    private final BackfillLineage lineage;
 
     /** @param rows in the order of a log */
     public IdOutcome(List<StampedRow> rows) {
-        lineage = new Lineage(rows.stream()
+        lineage = new BackfillLineage(rows.stream()
                 .map(StampedRow::verdict)
                 .filter(Objects::nonNull)
-                .map(verdict -> new Lineage.Question(verdict.clickId(), verdict.eventTimeMs()))
+                .map(verdict -> new BackfillLineage.Question(verdict.clickId(), verdict.eventTimeMs()))
                 .toList());
         for (StampedRow row : rows) {
             Moment now = new Moment(statuses.size(), row.stampMs());

@@ -57,7 +57,7 @@ final class IdReplay {
     private long lastAttemptMs = VerdictKey.NEVER;
 
     /** Only for an id that has a backfilled attempt. It decides from that attempt on. */
-    private @Nullable Lineage lineage;
+    private @Nullable BackfillLineage lineage;
 
     private boolean hasBackfilled;
 
@@ -90,8 +90,9 @@ final class IdReplay {
     List<StampRange> seekers(Map<ClickKey, StoredAttempt> likelyClicks, Set<String> backfilledIds) {
         List<StampRange> needed = new ArrayList<>();
         if (backfilledIds.contains(clickId)) {
-            lineage = new Lineage(verdicts.stream()
-                    .map(row -> new Lineage.Question(clickId, row.verdict().eventTimeMs()))
+            lineage = new BackfillLineage(verdicts.stream()
+                    .map(row ->
+                            new BackfillLineage.Question(clickId, row.verdict().eventTimeMs()))
                     .toList());
             needed.add(range(0, Long.MAX_VALUE));
         }

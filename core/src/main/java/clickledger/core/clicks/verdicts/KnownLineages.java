@@ -33,8 +33,8 @@ public final class KnownLineages {
         }
 
         @Override
-        public Map<Lineage.Question, LineageRead> answer(
-                IdHistory history, Set<Lineage.Question> questions, long stampMs) {
+        public Map<BackfillLineage.Question, LineageRead> answer(
+                IdHistory history, Set<BackfillLineage.Question> questions, long stampMs) {
             List<LineageSearch.Target> targets = targets(history, questions, brought, stampMs);
             List<LineageSearch.Target> close =
                     targets.stream().filter(target -> isClose(target, history)).toList();
@@ -72,12 +72,16 @@ public final class KnownLineages {
     }
 
     /** Where a search for each question can begin. */
-    public List<LineageSearch.Target> targets(IdHistory history, Set<Lineage.Question> questions, long stampMs) {
+    public List<LineageSearch.Target> targets(
+            IdHistory history, Set<BackfillLineage.Question> questions, long stampMs) {
         return targets(history, questions, Map.of(), stampMs);
     }
 
     private List<LineageSearch.Target> targets(
-            IdHistory history, Set<Lineage.Question> questions, Map<String, List<LineageRead>> brought, long stampMs) {
+            IdHistory history,
+            Set<BackfillLineage.Question> questions,
+            Map<String, List<LineageRead>> brought,
+            long stampMs) {
         long mended = history.mendedSegments();
         byId.values().removeIf(known -> mended != mendedSegments || stampMs - known.stampMs() > KEPT_MS);
         mendedSegments = mended;
@@ -93,9 +97,9 @@ public final class KnownLineages {
                 .toList();
     }
 
-    private Map<Lineage.Question, LineageRead> remember(
+    private Map<BackfillLineage.Question, LineageRead> remember(
             List<LineageSearch.Target> targets, Map<LineageSearch.Target, LineageRead> found, long stampMs) {
-        Map<Lineage.Question, LineageRead> answers = new LinkedHashMap<>();
+        Map<BackfillLineage.Question, LineageRead> answers = new LinkedHashMap<>();
         targets.stream()
                 .filter(found::containsKey)
                 .forEach(target -> answers.put(target.question(), found.get(target)));

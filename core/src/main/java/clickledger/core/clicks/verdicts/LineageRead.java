@@ -15,13 +15,13 @@ public record LineageRead(
         long endPosition,
         long fromMs,
         long rowsRead,
-        @Nullable Lineage lineage) {
+        @Nullable BackfillLineage lineage) {
     /** Where a search begins that knows nothing. */
     static LineageRead nothingOf(String clickId) {
         return new LineageRead(clickId, 0, 0, 0, null);
     }
 
-    boolean answers(Lineage.Question question) {
+    boolean answers(BackfillLineage.Question question) {
         return lineage == null ? !question.isBackfilled() : lineage.canTell(question.eventTimeMs());
     }
 

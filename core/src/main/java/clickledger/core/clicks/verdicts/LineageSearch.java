@@ -17,13 +17,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads ids up to the end of the history: first whether they have a backfilled attempt, and then the {@link Lineage} of those that do. */
+/** Reads ids up to the end of the history: first whether they have a backfilled attempt, and then the {@link BackfillLineage} of those that do. */
 public final class LineageSearch implements SteppedSearch<LineageSearch.Target, LineageRead> {
     private static final long MANY_ROWS = 10_000;
 
     /** The search goes on from what is known, if that can answer the question. */
-    public record Target(Lineage.Question question, LineageRead known) {
-        Target(Lineage.Question question) {
+    public record Target(BackfillLineage.Question question, LineageRead known) {
+        Target(BackfillLineage.Question question) {
             this(question, LineageRead.nothingOf(question.clickId()));
         }
     }
@@ -36,7 +36,7 @@ public final class LineageSearch implements SteppedSearch<LineageSearch.Target, 
         long rowsRead;
 
         @Nullable
-        Lineage lineage;
+        BackfillLineage lineage;
 
         /** From which stamp on it must begin again, if it has met an attempt that it can't link. */
         long againFromMs = Long.MAX_VALUE;
@@ -101,7 +101,7 @@ public final class LineageSearch implements SteppedSearch<LineageSearch.Target, 
             fromMs = Math.min(againFromMs, earliestNear(earliestMs));
             againFromMs = Long.MAX_VALUE;
             position = 0;
-            lineage = new Lineage(targets.stream().map(Target::question).toList());
+            lineage = new BackfillLineage(targets.stream().map(Target::question).toList());
         }
 
         void report(Map<Target, LineageRead> found) {

@@ -63,7 +63,7 @@ public final class BudgetCloser {
                     period,
                     changes.store(),
                     written,
-                    BudgetCheck.of(new KeyedFile(changes.store(), written), previous));
+                    BudgetStatementCheck.of(new KeyedFile(changes.store(), written), previous));
         }
     }
 

@@ -65,7 +65,7 @@ public final class BudgetRequests {
             long advertiserId, long campaignId, @Nullable Integer fromDay) implements Request<Days>, OfBudgets {}
 
     @Format(value = "budgets.days", since = 5)
-    public record Days(long watermarkMs, CampaignSpend spend, List<CampaignDay> days) {}
+    public record Days(long watermarkMs, CampaignStanding spend, List<CampaignDay> days) {}
 
     /** An advertiser's campaigns from an id on, as a close would bill them now. */
     @Format(value = "budgets.list-campaigns", since = 5)
@@ -79,7 +79,7 @@ public final class BudgetRequests {
             @Nullable Long nextCampaignId) {}
 
     /** {@code billedMicros} is of {@code day}, the present one in the campaign's zone. */
-    public record Standing(CampaignSpend spend, String zone, int day, BigInteger billedMicros) {}
+    public record Standing(CampaignStanding spend, String zone, int day, BigInteger billedMicros) {}
 
     /** Takes one short step through the advertisers after one, and sums a period's overdelivery as it stood at a watermark. */
     @Format(value = "budgets.tally-overdelivery", since = 5)
@@ -148,8 +148,8 @@ public final class BudgetRequests {
     public record Spending(long moment, long watermarkMs, byte[] rows, boolean more) {
         static final Spending UNFINISHED = new Spending(0, 0, new byte[0], true);
 
-        public List<CampaignSpend> unpack() {
-            return CampaignSpend.unpack(rows);
+        public List<CampaignStanding> unpack() {
+            return CampaignStanding.unpack(rows);
         }
     }
 }

@@ -41,10 +41,10 @@ final class CampaignBilling {
             return BigInteger.ZERO;
         }
 
-        CampaignSpend spendAt(BillingCalendar calendar, long nowMs) {
+        CampaignStanding spendAt(BillingCalendar calendar, long nowMs) {
             BudgetChange newest = limits.getFirst();
             int today = today(calendar, nowMs);
-            return new CampaignSpend(
+            return new CampaignStanding(
                     newest.advertiserId(),
                     newest.id(),
                     newest.version(),

@@ -77,7 +77,7 @@ final class CampaignMeter {
             Consumer<DayCosts> touched) {
         latestWindowMs = 0;
         Consumer<BudgetChange> untold = usedMoves;
-        for (IdSlice<DayCosts> slice = new IdSlice<>(firstId, lastId, most); slice != null; slice = slice.next()) {
+        for (LowestIds<DayCosts> slice = new LowestIds<>(firstId, lastId, most); slice != null; slice = slice.next()) {
             fill(advertiserId, slice, untold);
             untold = _ -> {};
             for (long id : slice.ids()) {
@@ -90,8 +90,8 @@ final class CampaignMeter {
         return latestWindowMs;
     }
 
-    private void fill(long advertiserId, IdSlice<DayCosts> costs, Consumer<BudgetChange> usedMoves) {
-        for (IdSlice<Ad> slice = new IdSlice<>(0, Long.MAX_VALUE, most); slice != null; slice = slice.next()) {
+    private void fill(long advertiserId, LowestIds<DayCosts> costs, Consumer<BudgetChange> usedMoves) {
+        for (LowestIds<Ad> slice = new LowestIds<>(0, Long.MAX_VALUE, most); slice != null; slice = slice.next()) {
             findAds(advertiserId, slice);
             addCosts(advertiserId, slice, costs, usedMoves);
         }
@@ -103,7 +103,7 @@ final class CampaignMeter {
         });
     }
 
-    private void findAds(long advertiserId, IdSlice<Ad> slice) {
+    private void findAds(long advertiserId, LowestIds<Ad> slice) {
         newOfAds.forEach(advertiserId, move -> reach(slice, move.id(), move.stampMs()));
         firstPass.forEach(advertiserId, entry -> {
             reach(slice, entry.adId, entry.windowStartMs());
@@ -111,7 +111,7 @@ final class CampaignMeter {
         });
     }
 
-    private static void reach(IdSlice<Ad> slice, long adId, long timeMs) {
+    private static void reach(LowestIds<Ad> slice, long adId, long timeMs) {
         Ad ad = slice.get(adId);
         if (ad == null && slice.covers(adId)) {
             ad = new Ad();
@@ -123,7 +123,7 @@ final class CampaignMeter {
     }
 
     private void addCosts(
-            long advertiserId, IdSlice<Ad> slice, IdSlice<DayCosts> costs, Consumer<BudgetChange> usedMoves) {
+            long advertiserId, LowestIds<Ad> slice, LowestIds<DayCosts> costs, Consumer<BudgetChange> usedMoves) {
         long[] adIds = slice.ids();
         if (adIds.length == 0) {
             return;
@@ -154,7 +154,7 @@ final class CampaignMeter {
     }
 
     /** Null if the campaign is left to another slice. */
-    private @Nullable DayCosts costsOf(BudgetChange campaign, IdSlice<DayCosts> costs) {
+    private @Nullable DayCosts costsOf(BudgetChange campaign, LowestIds<DayCosts> costs) {
         if (costs.covers(campaign.id()) && costs.get(campaign.id()) == null) {
             costs.put(campaign.id(), new DayCosts(campaign, changes.calendarOf(campaign)));
         }

@@ -6,8 +6,8 @@ import clickledger.core.ledger.budgets.BudgetRequests.Outcomes;
 import clickledger.core.ledger.budgets.BudgetRequests.Store;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
-import clickledger.core.replica.Rounds;
 import clickledger.core.replica.ShardId;
+import clickledger.core.replica.WriteRounds;
 import clickledger.core.time.GetClusterTime;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,21 +15,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's way from requests to the log. Each of its {@link Rounds} makes one log entry. */
+/** The leader's way from requests to the log. Each of its {@link WriteRounds} makes one log entry. */
 public final class ChangeIntake {
     private static final long CLOCK_TIMEOUT_MS = 2000;
 
     private final ReplicaContext context;
     private final ChangeBook book;
     private final Function<ChangeBook.Entry, CompletableFuture<Object>> log;
-    private final Rounds<Store, Outcomes> rounds;
+    private final WriteRounds<Store, Outcomes> rounds;
 
     public ChangeIntake(
             ReplicaContext context, ChangeBook book, Function<ChangeBook.Entry, CompletableFuture<Object>> log) {
         this.context = context;
         this.book = book;
         this.log = log;
-        rounds = new Rounds<>(context, "budget changes", this::judgeAndLog);
+        rounds = new WriteRounds<>(context, "budget changes", this::judgeAndLog);
     }
 
     public CompletableFuture<Outcomes> add(Store request) {

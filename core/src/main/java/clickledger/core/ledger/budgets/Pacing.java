@@ -30,7 +30,7 @@ public final class Pacing {
 
         DayCosts unsealed;
 
-        /** Its {@link CampaignSpend}, as a page has it. */
+        /** Its {@link CampaignStanding}, as a page has it. */
         byte[] spend = UNBILLED;
 
         Campaign(DayCosts unsealed) {
@@ -328,7 +328,7 @@ public final class Pacing {
         /** Says whether its figures have changed. */
         private boolean bill(Advertiser advertiser, Campaign campaign) {
             BillingCalendar calendar = campaign.unsealed.calendar();
-            CampaignSpend spend = billing.bill(campaign.unsealed, calendar.periodOf(target.watermarkMs()))
+            CampaignStanding spend = billing.bill(campaign.unsealed, calendar.periodOf(target.watermarkMs()))
                     .spendAt(calendar, target.watermarkMs());
             advertiser.firstDayEndMs = Math.min(advertiser.firstDayEndMs, spend.dayEndsAtMs());
             work += CampaignBilling.WORK;

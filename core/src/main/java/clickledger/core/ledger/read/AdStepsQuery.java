@@ -34,7 +34,7 @@ public final class AdStepsQuery {
                 request.page(),
                 request.asOfMs(),
                 publish -> Selection.of(request.advertiserId(), null, request.range(), publish));
-        Steps steps = new Steps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
+        CalendarSteps steps = new CalendarSteps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
         Selection rest = fixed.selection().from((int) cursor[2]);
         Queue<Unread> unread = new PriorityQueue<>(Comparator.comparingInt(Unread::minute));
         for (SortedRun run : view.runs(rest::mayBeIn)) {

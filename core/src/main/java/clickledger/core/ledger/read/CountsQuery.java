@@ -37,7 +37,7 @@ public final class CountsQuery {
     private static final int SHARES = 4;
 
     private final View view;
-    private final Steps steps;
+    private final CalendarSteps steps;
     private final int limit;
     private final View.Moment moment;
     private final Selection selection;
@@ -61,7 +61,7 @@ public final class CountsQuery {
     public CountsQuery(View view, BillingCalendar calendar, ReadCounts request) {
         this.view = view;
         int resumeMinute = (int) CURSORS.decode(request.page())[0];
-        steps = new Steps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
+        steps = new CalendarSteps(request.step(), Objects.requireNonNullElse(request.zone(), calendar));
         limit = request.page().limit();
         moment = view.moment(request.asOfMs());
         selection = Selection.of(request.advertiserId(), request.adId(), request.range(), moment.publish())

@@ -6,7 +6,7 @@ import clickledger.core.model.BillingCalendar;
 import java.time.LocalDate;
 
 /** The borders of a zone's minutes, hours, days or months. */
-record Steps(Step step, BillingCalendar calendar) {
+record CalendarSteps(Step step, BillingCalendar calendar) {
     private static final long HOUR_MS = Row.HOUR_MINUTES * Row.MINUTE_MS;
 
     /** Of the step that holds the minute. */

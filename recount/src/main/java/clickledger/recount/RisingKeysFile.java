@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * A file of rising keys. Each block holds a count and that many gaps between keys, as varints. The first keys of all blocks
  * follow, and then the number of blocks. A block, and that directory, each start with their CRC-32C. For one thread.
  */
-final class IndexFile implements Closeable {
+final class RisingKeysFile implements Closeable {
     private static final int BLOCK_BYTES = 4096;
     private static final int BLOCK_HEADER_BYTES = Integer.BYTES + Short.BYTES;
     private static final int MAX_VARINT_BYTES = 9;
@@ -31,7 +31,7 @@ final class IndexFile implements Closeable {
     private int next;
     private long passedKey = -1;
 
-    IndexFile(Path path) throws IOException {
+    RisingKeysFile(Path path) throws IOException {
         file = new RandomAccessFile(path.toFile(), "r");
         try {
             long blocks = Math.max(0, (file.length() - 2 * Integer.BYTES) / (BLOCK_BYTES + Long.BYTES));

@@ -9,4 +9,5 @@ package clickledger.recount;
  * @param stampMs every row before has an earlier stamp, and no row after has
  * @param position of the next row, in both shards
  */
-public record HandOver(int parent, int child, long fromKey, long borderKey, long endKey, long stampMs, long position) {}
+public record KeyTransfer(
+        int parent, int child, long fromKey, long borderKey, long endKey, long stampMs, long position) {}

@@ -1,10 +1,10 @@
 package clickledger.recount;
 
-/** The SQL's {@code hash_of} in Java, so that notes and the days' indexes go by one hash. {@code IdHashTest} holds the two together. */
-final class IdHash {
+/** The SQL's {@code hash_of} in Java, so that notes and the days' indexes go by one hash. {@code SqlIdHashTest} holds the two together. */
+final class SqlIdHash {
     private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
 
-    private IdHash() {}
+    private SqlIdHash() {}
 
     /** Of the text at a place of a column's page. */
     static long of(ColumnCursor ids, int place) {

@@ -8,7 +8,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class IdHashTest {
+class SqlIdHashTest {
     /** If a new DuckDB hashes in another way, the quick recount would look in the indexes for the wrong keys. */
     @Test
     void isTheHashOfTheSqlAtEveryLength(@TempDir Path folder) {
@@ -24,7 +24,7 @@ class IdHashTest {
                 id.append(random.nextInt(20) == 0 ? 'é' : (char) random.nextInt('a', 'z'));
                 byte[] among = ("before" + id + "and after").getBytes(UTF_8);
 
-                assertThat(IdHash.of(among, 6, among.length - 15))
+                assertThat(SqlIdHash.of(among, 6, among.length - 15))
                         .isEqualTo(database.number("SELECT hash_of('" + id + "')"));
             }
         }

@@ -15,11 +15,11 @@ import org.apache.parquet.format.Type;
  *
  * @param sinceFormat files of an earlier format lack it. Such columns come last in their table
  */
-record Column(String name, Kind kind, boolean optional, int sinceFormat) {
+record ParquetColumn(String name, Kind kind, boolean optional, int sinceFormat) {
     /** Both tables have it, and the manifest gives its range. */
     static final String EVENT_TIME = "event_time_ms";
 
-    Column(String name, Kind kind, boolean optional) {
+    ParquetColumn(String name, Kind kind, boolean optional) {
         this(name, kind, optional, 1);
     }
 
@@ -34,24 +34,24 @@ record Column(String name, Kind kind, boolean optional, int sinceFormat) {
         LABEL
     }
 
-    static Column integer(String name) {
-        return new Column(name, Kind.INTEGER, false);
+    static ParquetColumn integer(String name) {
+        return new ParquetColumn(name, Kind.INTEGER, false);
     }
 
-    static Column text(String name) {
-        return new Column(name, Kind.TEXT, false);
+    static ParquetColumn text(String name) {
+        return new ParquetColumn(name, Kind.TEXT, false);
     }
 
-    static int indexOf(String name, List<Column> schema) {
-        return schema.stream().map(Column::name).toList().indexOf(name);
+    static int indexOf(String name, List<ParquetColumn> schema) {
+        return schema.stream().map(ParquetColumn::name).toList().indexOf(name);
     }
 
-    Column orNull() {
-        return new Column(name, kind, true, sinceFormat);
+    ParquetColumn orNull() {
+        return new ParquetColumn(name, kind, true, sinceFormat);
     }
 
-    Column since(int format) {
-        return new Column(name, kind, optional, format);
+    ParquetColumn since(int format) {
+        return new ParquetColumn(name, kind, optional, format);
     }
 
     boolean isText() {

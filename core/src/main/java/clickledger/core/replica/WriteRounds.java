@@ -11,7 +11,7 @@ import java.util.function.Function;
  * A leader's way from requests to the log, for writes that it judges by what is stored. One round is under way at a time, so each is
  * judged against all before it. A round takes what has waited meanwhile, and begins after a read barrier. Used on the loop.
  */
-public final class Rounds<Q, A> {
+public final class WriteRounds<Q, A> {
     private static final long MAX_WAITING_BYTES = 16 << 20;
     private static final int ROUND_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ public final class Rounds<Q, A> {
      * @param items what a refusal calls them
      * @param work gives an answer for each of a round's requests
      */
-    public Rounds(ReplicaContext context, String items, Function<List<Q>, CompletableFuture<List<A>>> work) {
+    public WriteRounds(ReplicaContext context, String items, Function<List<Q>, CompletableFuture<List<A>>> work) {
         this.context = context;
         this.items = items;
         this.work = work;

@@ -5,7 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** What some changes bill to a period, and what it reports. Several threads may add to it at once. */
-final class PeriodSums {
+final class RecountedSums {
     private final SortedMap<Integer, Totals> partitions = new TreeMap<>();
     private Totals priorPeriods = Totals.ZERO;
     private Counts counts = Counts.ZERO;
@@ -21,7 +21,7 @@ final class PeriodSums {
         counts = counts.plus(more);
     }
 
-    synchronized void add(PeriodSums other) {
+    synchronized void add(RecountedSums other) {
         other.partitions().forEach((partition, totals) -> add(partition, false, totals));
         priorPeriods = priorPeriods.plus(other.priorPeriods());
         add(other.counts());

@@ -6,7 +6,7 @@ package clickledger.bench.run;
  * @param offsetMs how far the schedule has got
  * @param p99Ms of confirmation, since the last report
  */
-public record Progress(
+public record RunProgress(
         String phase, long offsetMs, long durationMs, long confirmed, long backlog, double p99Ms, long watermarkLagMs) {
 
     /** What follows the sending, and reports no progress. */
@@ -18,7 +18,7 @@ public record Progress(
     /** Follows a run from its own thread, and so must be quick. */
     public interface Listener {
         /** Returns whether to go on. A run that is stopped still finishes its requests and checks what it sent. */
-        boolean advanced(Progress progress);
+        boolean advanced(RunProgress progress);
 
         void began(Step step);
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs numbered tasks side by side. No thread outlasts a call, and their work counts as the caller's {@link RecountProgress}. */
-record Workers(int threads) {
+record RecountWorkers(int threads) {
     interface Task {
         void run(int number) throws IOException;
     }
@@ -38,7 +38,7 @@ record Workers(int threads) {
             while (running.size() < Math.min(threads, tasks)) {
                 running.add(CompletableFuture.runAsync(work, pool));
             }
-            running.forEach(Workers::await);
+            running.forEach(RecountWorkers::await);
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param costMicros of the day that ends at {@code dayEndsAtMs}
  * @param billedMicros on all days, that one included
  */
-public record CampaignSpend(
+public record CampaignStanding(
         long advertiserId,
         long campaignId,
         long version,
@@ -52,10 +52,10 @@ public record CampaignSpend(
         into.writeMoney(billedMicros);
     }
 
-    static List<CampaignSpend> unpack(byte[] rows) {
-        List<CampaignSpend> all = new ArrayList<>();
+    static List<CampaignStanding> unpack(byte[] rows) {
+        List<CampaignStanding> all = new ArrayList<>();
         for (ByteReader from = new ByteReader(rows); from.hasMore(); ) {
-            all.add(new CampaignSpend(
+            all.add(new CampaignStanding(
                     from.readUnsigned(),
                     from.readUnsigned(),
                     from.readUnsigned(),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * One term of leadership: replication, commits, reads, changes of voters and the transfer of the lead. Once the member
  * has stepped down, it refuses everything.
  */
-public final class Leader {
+public final class RaftLeader {
     private record Read(long round, Runnable then) {}
 
     /** What a quorum must store, and which round of heartbeats it must answer. */
@@ -27,7 +27,7 @@ public final class Leader {
     private final MemberId self;
     private final long term;
     private final Log log;
-    private final Output output;
+    private final MemberOutput output;
     private final Tuning tuning;
     private final Map<MemberId, Follower> followers = new LinkedHashMap<>();
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
@@ -39,7 +39,7 @@ public final class Leader {
     private int transferTicks;
     private boolean ended;
 
-    Leader(MemberId self, long term, Log log, Output output, Tuning tuning) {
+    RaftLeader(MemberId self, long term, Log log, MemberOutput output, Tuning tuning) {
         this.self = self;
         this.term = term;
         this.log = log;

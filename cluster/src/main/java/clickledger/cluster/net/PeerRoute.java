@@ -11,13 +11,13 @@ import java.util.stream.Stream;
  * @param entries for the data that wants no answer, which is log entries above all. It is {@code data} itself unless this is a detour. There
  *     TCP may take many seconds to reach their rate, and clicks and batches must not wait behind a follower's backlog
  */
-record Route(Link urgent, Link data, Link entries, Link bulk) {
+record PeerRoute(Link urgent, Link data, Link entries, Link bulk) {
     /** For the calls on a route that is left though it works. */
     private static final long LINGER_MS = 30_000;
 
-    static Route of(Function<Lane, Link> links, boolean isDetour) {
+    static PeerRoute of(Function<Lane, Link> links, boolean isDetour) {
         Link data = links.apply(Lane.DATA);
-        return new Route(
+        return new PeerRoute(
                 links.apply(Lane.URGENT), data, isDetour ? links.apply(Lane.DATA) : data, links.apply(Lane.BULK));
     }
 

@@ -17,14 +17,14 @@ import org.apache.parquet.format.Statistics;
  * Gathers a page of one column's values, encodes them all at once, and joins the pages into one chunk per row group.
  * Each kind of column has a subclass.
  */
-abstract class ColumnWriter {
+abstract class ParquetColumnWriter {
     /** A column's pages in one row group, with the metadata that finds them in the file. */
     record Chunk(List<byte[]> pages, ColumnChunk metadata, byte[] offsetIndex) {}
 
     /** The longest list whose length Thrift puts in the byte of its elements' type. */
     private static final int SHORT_LIST = 14;
 
-    final Column column;
+    final ParquetColumn column;
     final int pageRows;
 
     /** One for each of the page's rows that isn't null: the value, a text's length, or its entry in a dictionary. */
@@ -46,7 +46,7 @@ abstract class ColumnWriter {
     private int groupRows;
     private long savedBytes;
 
-    ColumnWriter(Column column, int pageRows, PageEncoder encoder) {
+    ParquetColumnWriter(ParquetColumn column, int pageRows, PageEncoder encoder) {
         this.column = column;
         this.pageRows = pageRows;
         this.encoder = encoder;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * What the valid attempts of an id that has a backfilled one say about its clicks. Such an id's clicks may interleave in the log, so
  * a duplicate's click need not be the latest before it. Its memory follows the clicks and the times asked for, and not the attempts.
  */
-public final class Lineage {
+public final class BackfillLineage {
     /**
      * What a lineage is wanted for.
      *
@@ -57,7 +57,7 @@ public final class Lineage {
     private long lastAttemptMs = VerdictKey.NEVER;
 
     /** It can give {@link #candidates} for the times of these questions. */
-    Lineage(List<Question> questions) {
+    BackfillLineage(List<Question> questions) {
         this(questions.stream()
                 .map(Question::eventTimeMs)
                 .filter(Objects::nonNull)
@@ -67,21 +67,21 @@ public final class Lineage {
                 .toArray());
     }
 
-    private Lineage(long[] askedMs) {
+    private BackfillLineage(long[] askedMs) {
         this.askedMs = askedMs;
     }
 
-    public Lineage copy() {
+    public BackfillLineage copy() {
         return copyFor(askedMs);
     }
 
     /** A copy that can't be asked for any time. */
-    Lineage withoutTimes() {
+    BackfillLineage withoutTimes() {
         return copyFor(new long[0]);
     }
 
-    private Lineage copyFor(long[] timesMs) {
-        Lineage copy = new Lineage(timesMs);
+    private BackfillLineage copyFor(long[] timesMs) {
+        BackfillLineage copy = new BackfillLineage(timesMs);
         clicks.forEach((click, attempts) ->
                 attempts.eventTimesMs.forEach(timeMs -> copy.note(click, timeMs, attempts.lastStampMs)));
         copy.latestNear.putAll(latestNear);

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One numbered file of a log. One thread changes it, and any may read it. */
-final class Segment {
+final class LogSegment {
     private static final Pattern PLAIN_NAME = Pattern.compile("log_(inprogress_)?(\\d{1,18})");
     private static final Pattern NAME_IN_SECTORS = Pattern.compile("log_(\\d{12})\\.v2");
 
@@ -60,7 +60,7 @@ final class Segment {
         static final Content OF_SPARE = new Content(new byte[0], SegmentScan.of(new byte[0]), true);
     }
 
-    Segment(
+    LogSegment(
             LogFolder folder,
             long number,
             boolean isInSectors,
@@ -74,15 +74,15 @@ final class Segment {
         this.onDamage = onDamage;
     }
 
-    static Optional<Segment> named(LogFolder folder, String name, Consumer<UnreadableException> onDamage) {
+    static Optional<LogSegment> named(LogFolder folder, String name, Consumer<UnreadableException> onDamage) {
         Matcher inSectors = NAME_IN_SECTORS.matcher(name);
         if (inSectors.matches()) {
-            return Optional.of(new Segment(folder, Long.parseLong(inSectors.group(1)), true, false, onDamage));
+            return Optional.of(new LogSegment(folder, Long.parseLong(inSectors.group(1)), true, false, onDamage));
         }
         Matcher plain = PLAIN_NAME.matcher(name);
         return plain.matches()
                 ? Optional.of(
-                        new Segment(folder, Long.parseLong(plain.group(2)), false, plain.group(1) != null, onDamage))
+                        new LogSegment(folder, Long.parseLong(plain.group(2)), false, plain.group(1) != null, onDamage))
                 : Optional.empty();
     }
 

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Something for each of the lowest ids from one on, in bounded memory. Once it holds too many, it ends earlier, and leaves the rest to the next slice. */
-final class IdSlice<V> {
+final class LowestIds<V> {
     private static final int USUAL_IDS = 4;
 
     private final Long2ObjectMap<V> values = new Long2ObjectOpenHashMap<>(USUAL_IDS);
@@ -16,7 +16,7 @@ final class IdSlice<V> {
     private long lastId;
 
     /** It and the slices after it cover the ids through {@code endId}. */
-    IdSlice(long firstId, long endId, int most) {
+    LowestIds(long firstId, long endId, int most) {
         this.firstId = firstId;
         this.endId = endId;
         lastId = endId;
@@ -51,7 +51,7 @@ final class IdSlice<V> {
 
     /** Null if none is left. */
     @Nullable
-    IdSlice<V> next() {
-        return lastId == endId ? null : new IdSlice<>(lastId + 1, endId, most);
+    LowestIds<V> next() {
+        return lastId == endId ? null : new LowestIds<>(lastId + 1, endId, most);
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class IndexFileTest {
+class RisingKeysFileTest {
     @TempDir
     Path folder;
 
@@ -28,7 +28,7 @@ class IndexFileTest {
         NavigableSet<Long> keys = keys(random, count);
         List<Long> borders = new ArrayList<>(keys);
         borders.addAll(List.of(1L, Long.MAX_VALUE - 1));
-        try (IndexFile index = new IndexFile(write(keys))) {
+        try (RisingKeysFile index = new RisingKeysFile(write(keys))) {
             for (int i = 0, at = 0; i < 3000; i++) {
                 at = random.nextInt(20) == 0
                         ? random.nextInt(borders.size())
@@ -57,7 +57,7 @@ class IndexFileTest {
             Files.write(path, bytes);
 
             assertThatThrownBy(() -> {
-                        try (IndexFile index = new IndexFile(path)) {
+                        try (RisingKeysFile index = new RisingKeysFile(path)) {
                             index.scan(0, Long.MAX_VALUE, _ -> {});
                         }
                     })
@@ -76,7 +76,7 @@ class IndexFileTest {
 
     private Path write(NavigableSet<Long> keys) throws IOException {
         Path path = folder.resolve("index");
-        try (IndexFile.Writer writer = new IndexFile.Writer(path)) {
+        try (RisingKeysFile.Writer writer = new RisingKeysFile.Writer(path)) {
             for (long key : keys) {
                 writer.add(key);
             }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The lineage against the rules as they are written, on a list of all the attempts. */
-class LineageTest {
+class BackfillLineageTest {
     /** It divides the horizon, so that times often lie on its border. */
     private static final long GRID_MS = HORIZON_MS / 17;
 
@@ -41,11 +41,11 @@ class LineageTest {
     @MethodSource("seeds")
     void itTellsWhatAllTheAttemptsWould(int seed) {
         Random random = new Random(seed);
-        List<Lineage.Question> asked = Stream.generate(
-                        () -> new Lineage.Question("c", before(stampMs + 100 * GRID_MS, 340, random)))
+        List<BackfillLineage.Question> asked = Stream.generate(
+                        () -> new BackfillLineage.Question("c", before(stampMs + 100 * GRID_MS, 340, random)))
                 .limit(random.nextInt(30))
                 .toList();
-        Lineage lineage = new Lineage(asked);
+        BackfillLineage lineage = new BackfillLineage(asked);
         for (int position = 0; position < 300; position++) {
             stampMs += random.nextInt(25) == 0 ? random.nextInt(20) * GRID_MS + random.nextInt(2) : 0;
             boolean backfilled = random.nextInt(5) <= seed % 4;
@@ -67,7 +67,7 @@ class LineageTest {
 
             assertThat(lineage.add(next.stored())).isEqualTo(next.click());
         }
-        for (Lineage.Question question : asked) {
+        for (BackfillLineage.Question question : asked) {
             assertThat(lineage.candidates(question.eventTimeMs(), stampMs))
                     .containsExactlyInAnyOrderElementsOf(
                             candidates(one -> Math.abs(one.timeMs() - question.eventTimeMs())));

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's links to the others, by the route to each. Safe for any thread. */
-final class Routes {
+final class PeerRoutes {
     interface Links {
         Link create(Member member, int via, Lane lane);
     }
@@ -25,14 +25,14 @@ final class Routes {
     private final Directory directory;
     private final Links links;
     private final Map<Integer, Integer> relays = new ConcurrentHashMap<>();
-    private final Map<Machine, Route> routes = new ConcurrentHashMap<>();
+    private final Map<Machine, PeerRoute> routes = new ConcurrentHashMap<>();
 
     /** They time the link itself, so they never go round it. */
     private final Map<Machine, Link> probes = new ConcurrentHashMap<>();
 
     private final Map<Aside, Link> asides = new ConcurrentHashMap<>();
 
-    Routes(Directory directory, Links links) {
+    PeerRoutes(Directory directory, Links links) {
         this.directory = directory;
         this.links = links;
     }
@@ -46,12 +46,12 @@ final class Routes {
         if (request.lane() == Lane.PROBE) {
             return probes.computeIfAbsent(machine, known -> links.create(known.member(), DIRECT, Lane.PROBE));
         }
-        Route route = routes.get(machine);
+        PeerRoute route = routes.get(machine);
         return (route == null ? open(machine) : route).of(request, wantsAnswer);
     }
 
     /** Empty unless it has been used. */
-    Optional<Route> find(int node) {
+    Optional<PeerRoute> find(int node) {
         return machineOf(node).map(routes::get);
     }
 
@@ -62,7 +62,7 @@ final class Routes {
     synchronized void change(int node, int via, boolean gently) {
         relays.put(node, via);
         for (Machine machine : List.copyOf(routes.keySet())) {
-            Route old = machine.member().id() == node ? routes.remove(machine) : null;
+            PeerRoute old = machine.member().id() == node ? routes.remove(machine) : null;
             if (old != null) {
                 old.retire(gently);
             }
@@ -96,10 +96,10 @@ final class Routes {
         }
     }
 
-    private synchronized Route open(Machine machine) {
+    private synchronized PeerRoute open(Machine machine) {
         int via = via(machine.member().id());
         return routes.computeIfAbsent(
-                machine, _ -> Route.of(lane -> links.create(machine.member(), via, lane), via != DIRECT));
+                machine, _ -> PeerRoute.of(lane -> links.create(machine.member(), via, lane), via != DIRECT));
     }
 
     private Optional<Machine> machineOf(int node) {

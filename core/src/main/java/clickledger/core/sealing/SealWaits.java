@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs the steps of one seal, and knows at any time which are unfinished and why they last failed. */
-final class Waits {
+final class SealWaits {
     private static final long FIRST_RETRY_MS = 20;
     private static final long LAST_RETRY_MS = 1000;
 
@@ -19,7 +19,7 @@ final class Waits {
     private final TermScope term;
     private final SortedMap<String, String> problems = new TreeMap<>();
 
-    Waits(Loop loop, TermScope term) {
+    SealWaits(Loop loop, TermScope term) {
         this.loop = loop;
         this.term = term;
     }

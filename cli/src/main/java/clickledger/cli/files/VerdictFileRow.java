@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ids the file's, if the row gives no id of its own
  * @param isListedDuplicate whether it is an attempt that a listing shows as not billed
  */
-record VerdictRow(
+record VerdictFileRow(
         @JsonUnwrapped Verdict verdict,
         @JsonIgnore @Nullable VerdictIds ids,
         @JsonIgnore boolean isListedDuplicate) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * against the limits that the file names, and the totals against the days and the statement before. It fails with an
  * {@code IllegalStateException}.
  */
-final class BudgetCheck {
+final class BudgetStatementCheck {
     private final KeyedFile file;
     private final KeyedCursor days;
     private final KeyedCursor limits;
@@ -36,7 +36,7 @@ final class BudgetCheck {
     private CreditPostings.Total overdelivery = CreditPostings.Total.NONE;
     private boolean hasDay;
 
-    private BudgetCheck(KeyedFile file) {
+    private BudgetStatementCheck(KeyedFile file) {
         this.file = file;
         days = file.open(Table.CAMPAIGN_DAYS.stored);
         limits = file.open(Table.CAMPAIGNS.stored);
@@ -44,7 +44,7 @@ final class BudgetCheck {
     }
 
     static BudgetClose of(KeyedFile file, @Nullable BudgetStatement previous) {
-        BudgetCheck check = new BudgetCheck(file);
+        BudgetStatementCheck check = new BudgetStatementCheck(file);
         check.checkTotals(
                 previous == null
                         ? Collections.emptyIterator()

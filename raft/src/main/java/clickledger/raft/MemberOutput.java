@@ -3,15 +3,15 @@ package clickledger.raft;
 import java.util.ArrayDeque;
 
 /** Passes on a member's writes and messages, and holds back whatever relies on writes that are not durable yet. */
-final class Output {
+final class MemberOutput {
     private record Held(long writes, Runnable action) {}
 
-    private final Effects effects;
+    private final MemberEffects effects;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private long writes;
     private long syncedWrites;
 
-    Output(Effects effects) {
+    MemberOutput(MemberEffects effects) {
         this.effects = effects;
     }
 

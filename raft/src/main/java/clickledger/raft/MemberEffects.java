@@ -1,7 +1,7 @@
 package clickledger.raft;
 
 /** All that a member does to the world. No method may wait, or call back into the member. */
-public interface Effects {
+public interface MemberEffects {
     void send(MemberId to, Message message);
 
     /** Starts a write. {@link Raft#synced} reports how many are durable, so one sync may serve many writes and groups. */
