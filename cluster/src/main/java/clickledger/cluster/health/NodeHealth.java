@@ -211,7 +211,7 @@ public final class NodeHealth {
             return new Why(Kind.STOPPING, "it has been told to stop");
         }
         if (peers.directory().isDrained()) {
-            return new Why(Kind.DRAINING, "an operator has drained it");
+            return new Why(Kind.DRAINING, "it is drained, leaving, or yet to be resumed");
         }
 
         return slowness.verdict()
