@@ -48,7 +48,8 @@ class DatabaseTest {
     @Test
     void anErrorInTheMiddleOfAResultReachesTheCaller() {
         assertThatThrownBy(() -> database.query(FAILS_LATE, _ -> {})).hasMessageContaining("failed half way");
-        assertThatThrownBy(() -> database.streamChunks(FAILS_LATE, _ -> {})).isInstanceOf(EngineException.class);
+        assertThatThrownBy(() -> database.streamChunks(FAILS_LATE, 10_000_000, _ -> {}))
+                .isInstanceOf(EngineException.class);
         AtomicLong rows = new AtomicLong();
         assertThatThrownBy(() -> database.stream(FAILS_LATE, _ -> rows.incrementAndGet()));
         assertThat(rows).hasPositiveValue();

@@ -1,6 +1,7 @@
 package clickledger.cli.audit;
 
 import clickledger.cli.api.Output;
+import clickledger.cli.api.Progress;
 import clickledger.recount.audit.SealedPeriod;
 import clickledger.recount.audit.SharedFolder;
 import clickledger.recount.audit.Verifier;
@@ -55,9 +56,10 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Progress progress = output.progressOf("click shards recounted");
         List<Verified> periods = memory.limits()
-                .byAnyPlan(within ->
-                        new Verifier(within, scratch).verify(exportsAt(folders), exportsAt(earlier), sealHash));
+                .byAnyPlan(within -> new Verifier(within, scratch, () -> progress.add(1))
+                        .verify(exportsAt(folders), exportsAt(earlier), sealHash));
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;
     }

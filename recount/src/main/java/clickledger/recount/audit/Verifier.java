@@ -49,11 +49,14 @@ public final class Verifier {
 
     private final Limits most;
     private final Path scratchParent;
+    private final Runnable onStep;
 
     /** Its threads are as many as the largest export so far has needed. */
     private Limits limits;
 
-    public Verifier(Limits limits, Path scratchParent) {
+    /** {@code onStep} is called after each click shard's recount. */
+    public Verifier(Limits limits, Path scratchParent, Runnable onStep) {
+        this.onStep = onStep;
         this.most = limits;
         this.limits = limits.forRows(0);
         this.scratchParent = scratchParent;
@@ -161,6 +164,7 @@ public final class Verifier {
         long comparedRows = 0;
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
             comparedRows += checkClickShard(export, shard, recount, known, scratch);
+            onStep.run();
         }
         checkLedger(export, recount, scratch);
         return new Verified(
@@ -193,14 +197,14 @@ public final class Verifier {
         checks.add(database -> CreditCheck.run(export, database));
         try (Database database = open(scratch)) {
             recount.compare(database);
-            for (int shard = 0; shard < shards.size(); shard++) {
-                ChainCheck.addTo(checks, export, shard, database);
-                checks.add(new InvoiceCheck(export, shard)::run);
-                if (export.seal().commitsToTables()) {
-                    checks.add(new InvoiceRootCheck(export, shard)::run);
-                }
-                checks.add(new EvidenceCheck(export, shard)::run);
+        }
+        for (int shard = 0; shard < shards.size(); shard++) {
+            checks.add(new ChainCheck(export, shard)::run);
+            checks.add(new InvoiceCheck(export, shard)::run);
+            if (export.seal().commitsToTables()) {
+                checks.add(new InvoiceRootCheck(export, shard)::run);
             }
+            checks.add(new EvidenceCheck(export, shard)::run);
         }
         checks.run(limits, scratch);
         long number = shards.getFirst().firstInvoiceNumber();
