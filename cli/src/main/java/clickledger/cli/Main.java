@@ -50,6 +50,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code clickledger} command. A failure exits non-zero with one line that names the cause. */
 @Command(
@@ -104,10 +105,18 @@ public final class Main {
     }
 
     public static void main(String[] args) {
+        // Nearly every command reads JSON, which takes as long to set up as its options do.
+        Thread.ofPlatform().daemon().start(() -> JsonMapper.shared().readTree("{}"));
+        System.exit(execute(args));
+    }
+
+    static int execute(String[] args) {
+        // No option has these types, and looking for them loads the JDBC drivers' manager.
+        System.setProperty("picocli.converters.excludes", "java.sql.*");
         CommandLine command = commandLine(subcommandsFor(args))
                 .setOut(StandardOutput.open())
                 .setErr(new PrintWriter(System.err, true, UTF_8));
-        System.exit(command.execute(args.length == 0 ? new String[] {"--help"} : args));
+        return command.execute(args.length == 0 ? new String[] {"--help"} : args);
     }
 
     public static CommandLine commandLine() {

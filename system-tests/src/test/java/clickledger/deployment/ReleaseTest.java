@@ -62,6 +62,32 @@ class ReleaseTest {
     }
 
     @Test
+    void commandsThatStartTogetherMakeOneCacheWhichOnlyTheirBuildUses() throws Exception {
+        String version = "clickledger " + RELEASE + "\n";
+        String command = "XDG_CACHE_HOME=$PWD/cache ./clickledger --version";
+        String settled =
+                "until ls cache/*/*.aot && ! ls -d cache/*/*.draft; do sleep 0.2; done >/dev/null 2>&1; ls cache/*";
+        String mainIsFrom = "JDK_JAVA_OPTIONS=-Xlog:class+load:file=loaded " + command + "; grep 'cli.Main ' loaded";
+
+        assertThat(succeed("for i in 1 2 3 4; do " + command + " & done; wait")).isEqualTo(version.repeat(4));
+        String cache = succeed(settled);
+        assertThat(cache).hasLineCount(1);
+        assertThat(succeed("find cache -perm /077; find lib -name '*.aot'")).isEmpty();
+        assertThat(succeed(mainIsFrom)).contains("shared objects file");
+        assertThat(home.resolve("loaded"))
+                .content()
+                .contains("io.netty.handler.ssl")
+                .doesNotContain("org.bouncycastle");
+
+        succeed("dd if=/dev/zero of=$(ls cache/*/*.aot) bs=1M seek=9 count=9 conv=notrunc");
+        assertThat(succeed(command)).isEqualTo(version);
+
+        succeed("touch -d yesterday lib/clickledger-cli-*.jar; " + command);
+        succeed("while [ -e cache/clickledger/" + cache.strip() + " ]; do sleep 0.2; done");
+        assertThat(succeed(settled)).hasLineCount(1).isNotEqualTo(cache);
+    }
+
+    @Test
     void namesTheLicencesOfItsLibraries() {
         assertThat(home.resolve("THIRD-PARTY.txt"))
                 .content()
@@ -342,6 +368,8 @@ class ReleaseTest {
                 .directory(home.toFile())
                 .redirectErrorStream(true);
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        // Below a folder that doesn't exist, so no cache is made behind a test's back.
+        shell.environment().put("XDG_CACHE_HOME", home.resolve("none/cache").toString());
         return shell;
     }
 }

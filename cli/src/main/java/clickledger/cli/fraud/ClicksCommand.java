@@ -77,7 +77,9 @@ public final class ClicksCommand implements Callable<Integer> {
                     print(Csv.guardedRows(
                             clicks.stream().map(ClicksCommand::row).toList()));
                 }
-                progress.add(page.rows());
+                if (pages.hasNext()) {
+                    progress.add(page.rows());
+                }
             }
         }
         return 0;
