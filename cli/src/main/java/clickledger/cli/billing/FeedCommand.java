@@ -5,15 +5,12 @@ import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
 import clickledger.client.ClickLedgerClient;
-import clickledger.server.billing.EntryColumns;
 import clickledger.server.billing.FeedCursor;
-import clickledger.server.http.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,12 +68,7 @@ public final class FeedCommand implements Callable<Integer> {
     }
 
     private static FeedFile.Page asLines(ColumnPage page) {
-        return new FeedFile.Page(
-                Json.writeLines(Stream.generate(() -> EntryColumns.next(page))
-                        .limit(page.rows())
-                        .toList()),
-                page.nextCursor(),
-                page.watermarkMs() != null);
+        return new FeedFile.Page(EntryLines.of(page), page.nextCursor(), page.watermarkMs() != null);
     }
 
     private void catchUp(ClickLedgerClient client, FeedFile file, Outages outages) throws IOException {

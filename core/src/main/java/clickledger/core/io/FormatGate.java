@@ -14,6 +14,9 @@ public enum FormatGate {
     /** A replica serves while it builds its table of ids, and says so. Until then it has not caught up before it can lead. */
     SERVING_WHILE_BUILDING(5),
 
+    /** Ledger shards sum a period's entries for its journal. Until then the gateway fetches them all. */
+    SUMMED_ENTRIES(5),
+
     /** Heartbeats tell how far the nodes are from each other. Until then leads and copies are placed as in one site. */
     ROUND_TRIPS(5),
     /** A click shard's entry may follow others that are in flight, and says how many. Until then it waits for them. */

@@ -183,6 +183,15 @@ public final class Sealing {
         }
     }
 
+    /** The same page with one row for each minute and reason, which sums its entries and names no advertiser or ad. */
+    @Format(value = "ledger.sum-entries", since = 5)
+    public record SumEntries(int period, Page page) implements Request<ExportedEntries> {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
     /** Packed {@link ExportedRows}, in an order that is the same on every replica. */
     @Format("ledger.exported-entries")
     public record ExportedEntries(byte[] rows, @Nullable String nextCursor) {}

@@ -5,17 +5,10 @@ import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
 import clickledger.core.model.ClusterSpec;
-import clickledger.server.counts.LedgerRoutes.Entry;
-import clickledger.server.http.Id;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
 
-/** Ledger entries as columns, in the order of the fields of an {@link Entry}. */
+/** Ledger entries as columns, in the order of the fields of the API's entries. */
 public final class EntryColumns {
     /** As {@code CREATE TABLE} takes them. */
     public static final String DEFINITION = "entry_id VARCHAR, advertiser_id BIGINT, ad_id BIGINT,"
@@ -26,8 +19,6 @@ public final class EntryColumns {
     public static final int COST_DELTA = 8;
 
     private static final int WIDTH = 15;
-    private static final Map<String, Reason> REASONS =
-            Arrays.stream(Reason.values()).collect(Collectors.toMap(Reason::label, reason -> reason));
     private static final List<String> LABELS =
             Arrays.stream(Reason.values()).map(Reason::label).toList();
 
@@ -54,24 +45,5 @@ public final class EntryColumns {
                 .number(entry.billingPeriod())
                 .number(entry.watermarkMs())
                 .number(entry.recordedAtMs());
-    }
-
-    public static Entry next(ColumnPage page) {
-        return new Entry(
-                page.text(0),
-                new Id(page.number(1)),
-                new Id(page.number(2)),
-                Instant.ofEpochMilli(page.number(3)),
-                page.number(4),
-                Objects.requireNonNull(REASONS.get(page.text(5))),
-                page.number(6),
-                page.number(7),
-                page.money(COST_DELTA),
-                page.number(9),
-                page.number(10),
-                page.money(11),
-                LocalDate.ofEpochDay(page.number(12)),
-                Instant.ofEpochMilli(page.number(13)),
-                Instant.ofEpochMilli(page.number(14)));
     }
 }

@@ -1,6 +1,7 @@
 package clickledger.server.billing;
 
 import clickledger.core.credits.Credit;
+import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.ledger.ExportedRows;
@@ -19,18 +20,23 @@ import clickledger.server.http.Download;
 import clickledger.server.http.NodeServices;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a sealed period bills, by service day and reason, as CSV. No row is written unless all add up to the seal. */
 final class JournalExport {
     private static final int PAGE_ROWS = 10_000;
+    private static final int SUMMED_AT_ONCE = 500_000;
+    private static final int SHARDS_AT_ONCE = 12;
     private static final List<String> COLUMNS = List.of(
             "type",
             "period",
@@ -46,6 +52,9 @@ final class JournalExport {
 
     private record CreditKey(@Nullable LocalDate servicePeriod, Credit.Kind kind) {}
 
+    private record Unread(ShardId shard, @Nullable String cursor) {}
+
+    private final Queue<Unread> unread = new ArrayDeque<>();
     private final NodeServices node;
     private final Seal seal;
     private final BillingCalendar calendar;
@@ -70,12 +79,8 @@ final class JournalExport {
 
     Download download(Caller caller) {
         Download download = new Download().add(() -> Csv.rows(List.of(COLUMNS.subList(0, width))));
-        for (ShardId shard : node.shardMap().ledgerShards()) {
-            download.add(
-                    cursor -> node.ask(shard, new Sealing.ExportEntries(seal.period(), new Page(PAGE_ROWS, cursor))),
-                    Sealing.ExportedEntries::nextCursor,
-                    this::addEntries);
-        }
+        node.shardMap().ledgerShards().forEach(shard -> unread.add(new Unread(shard, null)));
+        download.add(_ -> readSome(), _ -> unread.isEmpty() ? null : "more", this::addPages);
         if (seal.creditSum().count() > 0) {
             download.add(
                     cursor -> CreditPage.billed(node, caller, seal.period(), null, new Page(PAGE_ROWS, cursor)),
@@ -89,14 +94,36 @@ final class JournalExport {
         return download.add(this::rows);
     }
 
-    private byte[] addEntries(Sealing.ExportedEntries page) {
+    /** A page of each of the first unread shards, in their order. */
+    private CompletableFuture<List<Sealing.ExportedEntries>> readSome() {
+        List<CompletableFuture<Sealing.ExportedEntries>> reads = unread.stream()
+                .limit(SHARDS_AT_ONCE)
+                .map(at -> node.allows(FormatGate.SUMMED_ENTRIES)
+                        ? node.ask(at.shard, new Sealing.SumEntries(seal.period(), new Page(SUMMED_AT_ONCE, at.cursor)))
+                        : node.ask(at.shard, new Sealing.ExportEntries(seal.period(), new Page(PAGE_ROWS, at.cursor))))
+                .toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> reads.stream().map(CompletableFuture::resultNow).toList());
+    }
+
+    private byte[] addPages(List<Sealing.ExportedEntries> pages) {
+        for (Sealing.ExportedEntries page : pages) {
+            ShardId shard = unread.remove().shard;
+            addEntries(page);
+            if (page.nextCursor() != null) {
+                unread.add(new Unread(shard, page.nextCursor()));
+            }
+        }
+        return new byte[0];
+    }
+
+    private void addEntries(Sealing.ExportedEntries page) {
         for (ExportedRows entries = new ExportedRows(page.rows()); entries.next(); ) {
             Row entry = entries.row();
             days.computeIfAbsent(calendar.periodOf(entry.windowStartMs()), _ -> new EnumMap<>(Reason.class))
                     .computeIfAbsent(Reason.ofCode(entry.reason), _ -> new Sum())
                     .add(entry);
         }
-        return new byte[0];
     }
 
     private byte[] addCredits(CreditPage page) {

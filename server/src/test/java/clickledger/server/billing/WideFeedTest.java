@@ -75,8 +75,7 @@ class WideFeedTest {
                     .forEach(entry -> ids.add(entry.get("entry_id").asString()));
             ColumnPage page = new ColumnPage(client.download(
                     "/v1/feed/columns?cursor=" + json.get("next_cursor").asString()));
-            IntStream.range(0, page.rows())
-                    .forEach(_ -> ids.add(EntryColumns.next(page).entryId()));
+            IntStream.range(0, page.rows()).forEach(_ -> ids.add(page.text(0)));
             cursor = page.nextCursor();
             assertThat(cursor).hasSizeLessThanOrEqualTo(7000);
             if (page.watermarkMs() != null) {

@@ -219,12 +219,23 @@ final class PeriodChecks {
         return new Invoice(nextNumber++, advertiserId, period, total, due, rounding, prior, null, null);
     }
 
+    private static Map<List<Integer>, Amounts> byMinuteAndReason(Sealing.ExportedEntries page) {
+        Map<List<Integer>, Amounts> sums = new HashMap<>();
+        for (ExportedRows rows = new ExportedRows(page.rows()); rows.next(); ) {
+            sums.merge(List.of(rows.row().minute, rows.row().reason), rows.row().amounts(), Amounts::plus);
+        }
+        return sums;
+    }
+
     /** Follows docs/internals/ledger.md, as an offline verifier would. */
     private String chainHeadFromExport(int period) {
         Map<Long, List<byte[]>> byPublish = new HashMap<>();
         String cursor = null;
         do {
             Sealing.ExportedEntries page = shard.call(new Sealing.ExportEntries(period, new Page(50, cursor)));
+            Sealing.ExportedEntries sums = shard.call(new Sealing.SumEntries(period, new Page(50, cursor)));
+            assertThat(byMinuteAndReason(sums)).isEqualTo(byMinuteAndReason(page));
+            assertThat(sums.nextCursor()).isEqualTo(page.nextCursor());
             for (ExportedRows rows = new ExportedRows(page.rows()); rows.next(); ) {
                 Row row = rows.row();
                 ByteBuffer bytes = ByteBuffer.allocate(53)

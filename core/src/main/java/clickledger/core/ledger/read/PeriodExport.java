@@ -13,11 +13,15 @@ import clickledger.core.ledger.Sealing.ExportedEntries;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.ledger.store.RowCursor;
 import clickledger.core.ledger.store.SortedRun;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Streams what an offline verifier needs of a closed period: its entries and the publishes of its chain. */
 public final class PeriodExport {
@@ -30,12 +34,30 @@ public final class PeriodExport {
 
     private PeriodExport() {}
 
-    /** A page ends between windows, so it may pass the limit by the rest of one. */
     public static ExportedEntries entries(View view, int period, Page page) {
+        ByteWriter rows = new ByteWriter(1024);
+        String next = scan(view, period, page, entry -> ExportedRows.append(rows, entry));
+        return new ExportedEntries(rows.toArray(), next);
+    }
+
+    public static ExportedEntries sums(View view, int period, Page page) {
+        Long2ObjectMap<Row> sums = new Long2ObjectLinkedOpenHashMap<>();
+        String next = scan(view, period, page, entry -> {
+            Row sum = sums.computeIfAbsent((long) entry.minute << Byte.SIZE | entry.reason, (long _) -> new Row());
+            sum.minute = entry.minute;
+            sum.period = period;
+            sum.add(entry);
+        });
+        ByteWriter rows = new ByteWriter(1024);
+        sums.values().forEach(sum -> ExportedRows.append(rows, sum));
+        return new ExportedEntries(rows.toArray(), next);
+    }
+
+    /** Gives the next cursor. A page ends between windows, so it may pass the limit by the rest of one. */
+    private static @Nullable String scan(View view, int period, Page page, Consumer<Row> into) {
         long[] cursor = ENTRY_CURSORS.decode(page);
         Row window = new Row();
         window.setWindow(cursor[0], cursor[1], (int) cursor[2]);
-        ByteWriter rows = new ByteWriter(1024);
         RowCursor entries = view.entries(run -> run.mayBill(period));
         int count = 0;
         for (boolean more = entries.seek(window.advertiserId, window.hour, window.adId, window.minute);
@@ -46,14 +68,13 @@ public final class PeriodExport {
                 continue;
             }
             if (count >= page.limit() && entry.compareKey(window) != 0) {
-                return new ExportedEntries(
-                        rows.toArray(), ENTRY_CURSORS.encode(entry.advertiserId, entry.adId, entry.minute));
+                return ENTRY_CURSORS.encode(entry.advertiserId, entry.adId, entry.minute);
             }
-            ExportedRows.append(rows, entry);
+            into.accept(entry);
             window.setWindow(entry.advertiserId, entry.adId, entry.minute);
             count++;
         }
-        return new ExportedEntries(rows.toArray(), null);
+        return null;
     }
 
     /** A publish counts as one row and one for each of its adjustments, and a page may pass the limit by one publish. */

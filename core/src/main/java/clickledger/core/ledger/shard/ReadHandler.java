@@ -100,6 +100,8 @@ final class ReadHandler {
                 invoices(caller, read.period(), invoices -> invoices.allLines(read.page()));
             case Sealing.ExportEntries read ->
                 export(caller, read.period(), view -> PeriodExport.entries(view, read.period(), read.page()));
+            case Sealing.SumEntries read ->
+                export(caller, read.period(), view -> PeriodExport.sums(view, read.period(), read.page()));
             case Sealing.ExportChain read ->
                 export(caller, read.period(), view -> PeriodExport.chain(view, read.period(), read.page()));
             default -> throw unknown(request);
