@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "verify", description = "Recount exported periods and check them, with no cluster.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
+    /** A smaller shard takes seconds. */
+    private static final long CLICKS_WORTH_A_LINE = 2_000_000;
+
     private record Report(List<Verified> periods) {}
 
     @Mixin
@@ -56,9 +60,14 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Progress progress = output.progressOf("click shards recounted");
+        Progress progress = output.progressOf("clicks recounted");
+        LongConsumer onRecounted = clicks -> {
+            if (clicks >= CLICKS_WORTH_A_LINE) {
+                progress.add(clicks);
+            }
+        };
         List<Verified> periods = memory.limits()
-                .byAnyPlan(within -> new Verifier(within, scratch, () -> progress.add(1))
+                .byAnyPlan(within -> new Verifier(within, scratch, onRecounted)
                         .verify(exportsAt(folders), exportsAt(earlier), sealHash));
         output.report(new Report(periods), _ -> periods.forEach(this::print));
         return 0;

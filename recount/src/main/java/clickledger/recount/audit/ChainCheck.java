@@ -25,6 +25,7 @@ final class ChainCheck {
     private static final List<String> REASONS = List.of("on_time", "late", "fraud", "reinstated", "recount");
     private static final int LARGEST_RECORD_BYTES = 64;
     private static final String MISCOUNTED = "has other entries than its publishes count";
+    private static final String ASTRAY = "doesn't lead to the chain head in the seal";
     private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
 
     private final Export export;
@@ -66,11 +67,11 @@ final class ChainCheck {
                 """, rows, this::addAll));
         publishes.forEach((number, publish) -> {
             require(publish.entriesLeft == 0, MISCOUNTED);
-            requireLink(HexFormat.of().formatHex(publish.digest.digest()).equals(publish.hash), number);
+            require(
+                    HexFormat.of().formatHex(publish.digest.digest()).equals(publish.hash),
+                    "breaks the hash chain at publish " + number);
         });
-        require(
-                head.equals(export.seal().ledgerShards().get(shard).chainHead()),
-                "doesn't lead to the chain head in the seal");
+        require(head.equals(export.seal().ledgerShards().get(shard).chainHead()), ASTRAY);
         publishes.clear();
     }
 
@@ -78,7 +79,7 @@ final class ChainCheck {
         long number = row.getLong(1);
         Publish publish = new Publish(row.getLong(4), row.getString(5));
         require(publish.entriesLeft > 0 && publishes.put(number, publish) == null, MISCOUNTED);
-        requireLink(HASH.matcher(publish.hash).matches(), number);
+        require(HASH.matcher(publish.hash).matches(), ASTRAY);
         bytes.put(HexFormat.of().parseHex(head))
                 .putInt((int) export.seal().period().toEpochDay())
                 .putLong(number)
@@ -126,10 +127,6 @@ final class ChainCheck {
     private void hashInto(Publish publish) {
         publish.digest.update(bytes.flip());
         bytes.clear();
-    }
-
-    private void requireLink(boolean holds, long publish) {
-        require(holds, "breaks the hash chain at publish " + publish);
     }
 
     private void require(boolean holds, String problem) {

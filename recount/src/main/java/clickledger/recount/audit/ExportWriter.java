@@ -26,8 +26,11 @@ public record ExportWriter(ExportFolder folder) {
             database.execute("SET preserve_insertion_order = true");
             database.define("pages", scan);
             for (int part = 0; part == 0 || scan.hasRows(); part++) {
+                // Only of a table does DuckDB know that it has no null, and mark the columns as required.
+                scan.run(() -> database.execute("CREATE TABLE part AS FROM pages()"));
                 Path file = folder.draft();
-                scan.run(() -> copy(database, "(FROM pages())", file));
+                copy(database, "part", file);
+                database.execute("DROP TABLE part");
                 folder.add(prefix + String.format(Locale.ROOT, "%05d.parquet", part), file);
             }
         }

@@ -22,10 +22,10 @@ import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
-/** Lets SQL read pages as they arrive, with no table between. Each scan gives the rows of one file, and the next goes on from there. */
+/** Lets SQL read pages as they arrive. Each scan gives the rows of one file, and the next goes on from there. */
 final class PageScan implements DuckDBTableFunction<Boolean, Boolean, Boolean> {
-    /** Of its plain values. One row group may be the whole file, and must fit in the memory of whoever writes or reads it. */
-    private static final long BYTES_A_FILE = 128 << 20;
+    /** Of its plain values. A dozen files are in memory while they are written, and a reader may hold one whole. */
+    private static final long BYTES_A_FILE = 64 << 20;
 
     private static final int MONEY_DIGITS = 38;
     private static final VarHandle DATA = Database.memoryOf(DuckDBWritableVector.class, "data");

@@ -7,6 +7,7 @@ import clickledger.recount.Limits;
 import clickledger.recount.OldRows;
 import clickledger.recount.Scratch;
 import clickledger.recount.SegmentFiles;
+import clickledger.recount.Totals;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks exported periods with no cluster. It changes nothing in them, and needs no right to. */
@@ -49,14 +51,14 @@ public final class Verifier {
 
     private final Limits most;
     private final Path scratchParent;
-    private final Runnable onStep;
+    private final LongConsumer onRecounted;
 
     /** Its threads are as many as the largest export so far has needed. */
     private Limits limits;
 
-    /** {@code onStep} is called after each click shard's recount. */
-    public Verifier(Limits limits, Path scratchParent, Runnable onStep) {
-        this.onStep = onStep;
+    /** {@code onRecounted} is told the clicks of each click shard. */
+    public Verifier(Limits limits, Path scratchParent, LongConsumer onRecounted) {
+        this.onRecounted = onRecounted;
         this.most = limits;
         this.limits = limits.forRows(0);
         this.scratchParent = scratchParent;
@@ -164,7 +166,6 @@ public final class Verifier {
         long comparedRows = 0;
         for (int shard = 0; shard < seal.clickShards().size(); shard++) {
             comparedRows += checkClickShard(export, shard, recount, known, scratch);
-            onStep.run();
         }
         checkLedger(export, recount, scratch);
         return new Verified(
@@ -235,6 +236,8 @@ public final class Verifier {
         if (files(all) > files(own)) {
             recount.checkNoRowIsMissing(shard, alone, all, uncompared);
         }
+        onRecounted.accept(
+                alone.partitions().values().stream().mapToLong(Totals::clicks).sum());
         return comparedRows;
     }
 

@@ -57,6 +57,10 @@ class ExportWriterTest {
                             + " ORDER BY n",
                     row -> read.add(Arrays.asList(
                             row.getString(1), row.getString(2), row.getString(3), row.getString(4), row.getString(5))));
+            assertThat(database.number("SELECT count(*) FROM parquet_schema("
+                            + Database.pattern(parent.resolve("export/ledger/t-00000.parquet"))
+                            + ") WHERE type IS NOT NULL AND repetition_type = 'REQUIRED'"))
+                    .isEqualTo(5);
         }
         assertThat(read).isEqualTo(rows);
     }
