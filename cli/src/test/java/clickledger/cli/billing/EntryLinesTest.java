@@ -3,6 +3,8 @@ package clickledger.cli.billing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.blocks.ColumnPage;
+import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
@@ -10,8 +12,6 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
 import clickledger.server.billing.EntryColumns;
 import clickledger.server.counts.LedgerRoutes.Entry;
-import clickledger.blocks.ColumnPage;
-import clickledger.blocks.ColumnWriter;
 import clickledger.server.http.Json;
 import java.math.BigInteger;
 import java.time.ZoneOffset;

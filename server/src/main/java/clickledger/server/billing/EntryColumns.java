@@ -1,6 +1,5 @@
 package clickledger.server.billing;
 
-import clickledger.blocks.ColumnPage;
 import clickledger.blocks.ColumnWriter;
 import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.Reason;
