@@ -10,6 +10,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class Rehearsal {
     public static void main(String[] args) throws IOException {
         Path cluster = Path.of(args[0]);
         Path node = cluster.resolve("node-1");
-        HttpsServer listener = HttpsServer.create(new InetSocketAddress(HOST, 0), 0);
+        HttpsServer listener = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
         run("--help");
         run("node --print-jvm-options --config", node.toString());
         SslContext tls = SslContextBuilder.forServer(
