@@ -8,6 +8,7 @@ import clickledger.blocks.PackedBodyWriter;
 import clickledger.client.http.Routes;
 import clickledger.client.http.Way;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,18 @@ public final class Batch {
 
     public int size() {
         return lineEnds.length;
+    }
+
+    /** Its items but those at these positions, in their order. */
+    public Batch without(BitSet positions) {
+        Builder kept = new Builder(kind);
+        kept.grow(items.length, size());
+        for (int position = positions.nextClearBit(0);
+                position < size();
+                position = positions.nextClearBit(position + 1)) {
+            kept.add(items, startOf(position), lengthOf(position));
+        }
+        return kept.build();
     }
 
     Batch sentTo(String otherPath) {

@@ -7,6 +7,9 @@ public record Outcome(
         Status status, @Nullable String code, @Nullable String detail) {
     static final Outcome ACCEPTED = new Outcome(Status.ACCEPTED, null, null);
 
+    /** The code of a new click in a backfill's preview, if a fraud rule would void it or one that was sent with it. */
+    public static final String RULES_MAY_VOID = "rules_may_void";
+
     public enum Status {
         ACCEPTED,
         /** Stored, and its id was known already, perhaps from this client's own retry. With the code {@code hedged} that is likely. */

@@ -3,6 +3,8 @@ package clickledger.cli.files;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.cli.billing.Wording;
+import clickledger.client.Batch;
+import clickledger.client.BatchResult;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
@@ -107,6 +109,11 @@ public final class BackfillCommand implements Callable<Integer> {
         }
 
         @Override
+        CompletableFuture<BatchResult> send(ClickLedgerClient client, Batch batch) {
+            return apply ? client.backfill(name, batch) : client.previewBackfill(name, batch);
+        }
+
+        @Override
         public Outcome settle(Click click, Outcome answered) {
             boolean previews = !apply && started != null;
             Outcome outcome = previews && answered.confirmed() && above.repeatedBy(click)
@@ -116,14 +123,16 @@ public final class BackfillCommand implements Callable<Integer> {
                 duplicateMicros = duplicateMicros.add(BigInteger.valueOf(click.costMicros()));
             } else if (outcome.status() == Outcome.Status.ACCEPTED) {
                 costMicros = costMicros.add(BigInteger.valueOf(click.costMicros()));
-                if (previews && unmatched.add(click) && unmatched.size() == CLICKS_A_QUESTION) {
+                if (Outcome.RULES_MAY_VOID.equals(outcome.code())
+                        && unmatched.add(click)
+                        && unmatched.size() == CLICKS_A_QUESTION) {
                     matchRules();
                 }
             }
             return outcome;
         }
 
-        /** An item's outcome doesn't tell of rules, so it asks about the new clicks again. */
+        /** An item's outcome doesn't tell which rule voids it, so it asks about such clicks again. */
         private void matchRules() {
             JsonNode answer = Objects.requireNonNull(started).previewBackfill(name, unmatched);
             unmatched.clear();

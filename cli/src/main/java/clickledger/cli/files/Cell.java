@@ -1,5 +1,9 @@
 package clickledger.cli.files;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /** One value of a row, and how far its spelling can be trusted. */
 record Cell(String text, Form form) {
     enum Form {
@@ -17,6 +21,13 @@ record Cell(String text, Form form) {
         OTHER,
         /** Of a column that is not read, but may refuse its row. A row has it under the name that was written. */
         STRAY
+    }
+
+    private static final int MOST_IN_ARRAYS = 16;
+
+    /** For up to so many of a row's cells, in their order. A few cost far less in two arrays. */
+    static Map<String, Cell> mapOf(int most) {
+        return most <= MOST_IN_ARRAYS ? new Object2ObjectArrayMap<>(most) : new LinkedHashMap<>();
     }
 
     boolean isTimestamp() {

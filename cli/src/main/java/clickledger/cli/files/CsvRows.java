@@ -133,7 +133,18 @@ final class CsvRows implements RowSource {
             take(line, listener);
         }
         while (lines.hasNext()) {
-            take(lines.next(header.names().size()), listener);
+            // Such lines have no say in how those below are read.
+            CsvSplitter.PlainLines plain =
+                    hasToldOfColumns && !mayBeInTitle ? lines.nextPlain(text -> !fields.id.isMentionedIn(text)) : null;
+            if (plain == null) {
+                take(lines.next(header.names().size()), listener);
+            } else {
+                CsvValues ofItsHeader = values;
+                listener.apart(
+                        plain.count(),
+                        plain.text().length(),
+                        rows -> plain.forEach(line -> ofItsHeader.hand(line, rows)));
+            }
         }
     }
 
@@ -240,7 +251,7 @@ final class CsvRows implements RowSource {
             remarkOn(line, mayHaveEscapes, listener);
         }
         CsvValues ofItsHeader = values;
-        listener.apart(line.text().length(), rows -> ofItsHeader.hand(line, rows));
+        listener.apart(1, line.text().length(), rows -> ofItsHeader.hand(line, rows));
     }
 
     private void remarkOn(Line line, boolean mayHaveEscapes, Listener listener) {

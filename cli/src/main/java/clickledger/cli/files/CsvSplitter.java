@@ -7,6 +7,8 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class CsvSplitter {
     }
 
     private static final int MAX_LINE_CHARS = 16_000_000;
+    private static final BitSet NO_QUOTES = new BitSet();
     private static final int END = -1;
     static final String ESCAPE_LETTERS = "bfnrtv0";
     private static final String ESCAPED_CONTROLS = "\b\f\n\r\t\13\0";
@@ -63,6 +66,7 @@ final class CsvSplitter {
     private int position;
     private long number;
     private boolean afterCarriageReturn;
+    private boolean hasNewText;
 
     /** A terminal reports the end only once. */
     private boolean hasEnded;
@@ -88,6 +92,7 @@ final class CsvSplitter {
     }
 
     boolean hasNext() throws IOException {
+        start = position;
         passLineFeed();
         return peek() != END;
     }
@@ -98,6 +103,55 @@ final class CsvSplitter {
             passLineFeed();
         }
         return position < text.length() || source.ready();
+    }
+
+    /** Whole lines with no quote and no backslash, which are the same in every dialect. Another thread may split them. */
+    record PlainLines(long firstNumber, int count, String text, char separator) {
+        void forEach(Consumer<Line> action) {
+            long number = firstNumber;
+            for (int from = 0, feed; from < text.length(); from = feed + 1) {
+                feed = text.indexOf('\n', from);
+                action.accept(split(number++, text.substring(from, text.startsWith("\r", feed - 1) ? feed - 1 : feed)));
+            }
+        }
+
+        private Line split(long number, String line) {
+            List<String> values = new ArrayList<>();
+            for (int from = 0, to; from <= line.length(); from = to + 1) {
+                to = line.indexOf(separator, from);
+                to = to < 0 ? line.length() : to;
+                values.add(line.substring(from, to).trim());
+            }
+            return new Line(number, line, values, NO_QUOTES, null, false, true);
+        }
+    }
+
+    /** All the whole lines that have arrived, in place of {@link #next}. Null unless they are plain and wanted; it looks at each text once. */
+    @Nullable
+    PlainLines nextPlain(Predicate<String> isWanted) {
+        int end = hasNewText ? text.lastIndexOf("\n") + 1 : 0;
+        hasNewText = false;
+        if (end <= position) {
+            return null;
+        }
+        String lines = text.substring(position, end);
+        if (lines.indexOf('"') >= 0 || lines.indexOf('\\') >= 0 || hasLoneReturn(lines) || !isWanted.test(lines)) {
+            return null;
+        }
+        long first = number;
+        for (int feed = lines.indexOf('\n'); feed >= 0; feed = lines.indexOf('\n', feed + 1)) {
+            number++;
+        }
+        position = end;
+        return new PlainLines(first, (int) (number - first), lines, separator);
+    }
+
+    private static boolean hasLoneReturn(String lines) {
+        int at = lines.indexOf('\r');
+        while (at >= 0 && lines.charAt(at + 1) == '\n') {
+            at = lines.indexOf('\r', at + 1);
+        }
+        return at >= 0;
     }
 
     /** @param columns a quote in a later column must close on its own line, or stray ones could join rows without end */
@@ -228,6 +282,7 @@ final class CsvSplitter {
                 throw new IOException("it can't be read past line " + (number - 1) + ": " + e.getMessage(), e);
             }
             hasEnded = position == text.length();
+            hasNewText = !hasEnded;
         }
         return position < text.length() ? text.charAt(position) : END;
     }

@@ -3,7 +3,6 @@ package clickledger.cli.files;
 import clickledger.cli.files.CsvSplitter.Line;
 import clickledger.server.http.Artifacts;
 import clickledger.server.http.CsvGuard;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,9 @@ record CsvValues(CsvHeader header, char separator, ShiftRule shifts, WantedField
     private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"\\z");
 
     void hand(Line line, RowSource.Listener listener) {
+        if (line.isEmpty()) {
+            return;
+        }
         String problem = problem(line);
         int width = line.values().size();
         if (problem != null) {
@@ -56,7 +58,8 @@ record CsvValues(CsvHeader header, char separator, ShiftRule shifts, WantedField
     /** Two stray quotes make one value of all between them. Its lines then have the separators of several rows. */
     boolean joinsRows(Line line) {
         boolean trustsGuards = options.namesADialect() || !Dialect.quotesMayBeText(header, separator);
-        if (!CsvGuard.hasLineBreak(line.text())
+        if (line.quoted().isEmpty()
+                || !CsvGuard.hasLineBreak(line.text())
                 || line.quoted().stream()
                         .mapToObj(line.values()::get)
                         .noneMatch(value ->
@@ -76,7 +79,8 @@ record CsvValues(CsvHeader header, char separator, ShiftRule shifts, WantedField
     }
 
     Map<String, Cell> cells(Line line) {
-        Map<String, Cell> cells = new LinkedHashMap<>();
+        Map<String, Cell> cells =
+                Cell.mapOf(header.columns().size() + header.strays().size());
         header.columns().forEach((field, column) -> {
             Cell cell =
                     column < line.values().size() ? cell(field, line.values().get(column)) : null;

@@ -46,6 +46,9 @@ enum Dialect {
 
     /** For a row that was split as {@link #CSV} since no dialect was named: why another might read it otherwise, or null. */
     static @Nullable String doubt(Line row, CsvHeader header, char separator) {
+        if (row.quoted().isEmpty() && row.text().indexOf('\\') < 0) {
+            return null;
+        }
         for (Map.Entry<String, Integer> read : header.columns().entrySet()) {
             int column = read.getValue();
             String value = column < row.values().size() ? row.values().get(column) : "";

@@ -22,9 +22,11 @@ record IdColumn(
                 Pattern.compile(plain + "[ \"]*(?:[,;\t|\r\n]|\\z)"));
     }
 
-    /** Asked of every line, so a plain search comes before the pattern. */
+    /** Asked of every line, so plain searches come before the pattern. */
     boolean isMentionedIn(String text) {
-        return text.toLowerCase(Locale.ROOT).contains(firstWord)
+        char last = firstWord.charAt(firstWord.length() - 1);
+        return (text.indexOf(last) >= 0 || text.indexOf(Character.toUpperCase(last)) >= 0)
+                && text.toLowerCase(Locale.ROOT).contains(firstWord)
                 && mention.matcher(text).find();
     }
 

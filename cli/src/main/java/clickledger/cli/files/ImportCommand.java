@@ -3,6 +3,8 @@ package clickledger.cli.files;
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
 import clickledger.client.ApiException;
+import clickledger.client.Batch;
+import clickledger.client.BatchResult;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,9 @@ public final class ImportCommand implements Callable<Integer> {
 
     static class Clicks implements Upload.Kind<Click> {
         private final @Nullable String statedCurrency;
+
+        /** One for all files, since it knows the ids that were given up. */
+        private @Nullable OrderedClicks ordered;
 
         Clicks(@Nullable String statedCurrency) {
             this.statedCurrency = statedCurrency;
@@ -106,8 +112,15 @@ public final class ImportCommand implements Callable<Integer> {
         }
 
         @Override
-        public boolean makesItemsApart() {
-            return true;
+        public Supplier<Chunk.Packer<Click>> packers(ClickLedgerClient client) {
+            if (ordered == null) {
+                ordered = new OrderedClicks(batch -> send(client, batch), click -> submit(client, click));
+            }
+            return ordered::newPacker;
+        }
+
+        CompletableFuture<BatchResult> send(ClickLedgerClient client, Batch batch) {
+            return client.send(batch);
         }
 
         private @Nullable String currencyOf(InputRow row) {

@@ -53,9 +53,7 @@ final class InputFile implements Closeable {
 
     /** As {@link RowSource#read}. */
     void read(RowSource.Listener listener) throws IOException {
-        if (size == 0) {
-            beforeWaiting = listener::mayWait;
-        }
+        beforeWaiting = listener::flush;
         rows.read(listener);
     }
 
@@ -76,7 +74,18 @@ final class InputFile implements Closeable {
 
         @Override
         protected void beforeRead(int bytes) {
-            beforeWaiting.run();
+            if (size == 0 && !hasArrived()) {
+                beforeWaiting.run();
+            }
+        }
+
+        private boolean hasArrived() {
+            try {
+                return in.available() > 0;
+            } catch (IOException _) {
+                // Not every kind of pipe can tell.
+                return false;
+            }
         }
 
         @Override

@@ -6,7 +6,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * JSON objects, alone or in arrays. Only if none goes past its line does broken JSON spare the rows after it. A number is
@@ -34,6 +35,11 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
             "received_at",
             "status",
             "void");
+
+    /** By default all threads would share one pool of buffers, for each line. */
+    private static final JsonFactory PARSERS = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private record Property(String name, @Nullable Cell value) {}
 
@@ -56,14 +62,14 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         for (String json = text.readLine(); json != null; json = text.readLine(), line++) {
             long number = line;
             String own = json;
-            listener.apart(json.length(), rows -> readLine(number, own, rows));
+            listener.apart(1, json.length(), rows -> readLine(number, own, rows));
         }
     }
 
     private void readLine(long line, String json, Listener listener) {
         // Files that were joined each bring their byte order mark.
         try (JsonParser parser =
-                JsonMapper.shared().createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
+                PARSERS.createParser(ObjectReadContext.empty(), json.startsWith("\uFEFF") ? json.substring(1) : json)) {
             readValues(parser, () -> line, listener);
         } catch (JacksonException e) {
             listener.badRow(line, "it is not one whole JSON object: " + describe(e));
@@ -71,7 +77,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
     }
 
     private void readStream(Listener listener) throws IOException {
-        JsonParser parser = JsonMapper.shared().createParser(text);
+        JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), text);
         try (parser) {
             readValues(parser, () -> parser.currentTokenLocation().getLineNr(), listener);
         } catch (JacksonException e) {
@@ -95,7 +101,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
                 token = parser.nextToken();
                 hand(line, row, listener);
             } else {
-                listener.apart(row == null ? 0 : charsOf(row), rows -> hand(line, row, rows));
+                listener.apart(1, row == null ? 0 : charsOf(row), rows -> hand(line, row, rows));
                 token = parser.nextToken();
             }
         }
@@ -138,7 +144,7 @@ record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) impl
         }
         boolean listed = isListed(row) || isExportedCredit(row);
         Map<String, String> names = new HashMap<>();
-        Map<String, Cell> cells = new LinkedHashMap<>();
+        Map<String, Cell> cells = Cell.mapOf(row.size());
         for (Property property : row) {
             String field = fields.named(property.name);
             if (field == null || (!field.equals(property.name) && has(row, field))) {

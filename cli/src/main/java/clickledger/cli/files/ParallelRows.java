@@ -4,27 +4,31 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a file's rows read on all cores, a chunk at a time. What is to be done with them is then done on one thread, in the order of the
- * file. So the result is that of reading them one by one.
+ * Has a file's rows read on all cores, a chunk at a time. The chunks are then taken on one thread, in the order of the file. So the
+ * result is that of reading the rows one by one.
+ *
+ * @param <C> hears one chunk
  */
-final class ParallelRows implements RowSource.Listener, AutoCloseable {
-    private static final int CHUNK_CHARS = 64 << 10;
-    private static final int MAX_CHARS_UNDER_WAY = 2 << 20;
+final class ParallelRows<C extends RowSource.Listener> implements RowSource.Listener, AutoCloseable {
+    private static final int CHUNK_CHARS = 256 << 10;
+    private static final int MAX_CHARS_UNDER_WAY = 4 << 20;
 
     /** What a row costs, however short it is. */
     private static final int LEAST_CHARS = 64;
 
-    private final Function<Executor, RowSource.Listener> listeners;
+    private final Supplier<C> newChunk;
+    private final Consumer<C> take;
+    private final BooleanSupplier isUnfinished;
     private final ThreadFactory threads =
             Thread.ofPlatform().name("rows-", 0).daemon().factory();
     private final ExecutorService readers =
@@ -36,15 +40,16 @@ final class ParallelRows implements RowSource.Listener, AutoCloseable {
     private boolean hasThrown;
     private CompletableFuture<?> allDone = CompletableFuture.completedFuture(null);
 
-    /** @param listeners gives one for each chunk. It may run beside others, and must leave all else to the executor, which keeps the order */
-    ParallelRows(Function<Executor, RowSource.Listener> listeners) {
-        this.listeners = listeners;
+    ParallelRows(Supplier<C> newChunk, Consumer<C> take, BooleanSupplier isUnfinished) {
+        this.newChunk = newChunk;
+        this.take = take;
+        this.isUnfinished = isUnfinished;
     }
 
     @Override
-    public void apart(int chars, Consumer<RowSource.Listener> reading) {
+    public void apart(int rows, int chars, Consumer<RowSource.Listener> reading) {
         chunk.add(reading);
-        chunkChars += Math.max(LEAST_CHARS, chars);
+        chunkChars += Math.max(rows * LEAST_CHARS, chars);
         if (chunkChars >= CHUNK_CHARS) {
             passOn();
         }
@@ -52,22 +57,22 @@ final class ParallelRows implements RowSource.Listener, AutoCloseable {
 
     @Override
     public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
-        apart(0, listener -> listener.row(line, cells, flaw));
+        apart(1, 0, listener -> listener.row(line, cells, flaw));
     }
 
     @Override
     public void badRow(long line, String problem) {
-        apart(0, listener -> listener.badRow(line, problem));
+        apart(1, 0, listener -> listener.badRow(line, problem));
     }
 
     @Override
     public void note(long line, String remark) {
-        apart(0, listener -> listener.note(line, remark));
+        apart(1, 0, listener -> listener.note(line, remark));
     }
 
     @Override
     public void ignored(String column) {
-        apart(0, listener -> listener.ignored(column));
+        apart(1, 0, listener -> listener.ignored(column));
     }
 
     /** It asks once the rows above are done, since a later look sees more of a change. */
@@ -75,11 +80,11 @@ final class ParallelRows implements RowSource.Listener, AutoCloseable {
     public boolean isUnfinished() {
         startChunk();
         await();
-        return listeners.apply(inOrder).isUnfinished();
+        return isUnfinished.getAsBoolean();
     }
 
     @Override
-    public void mayWait() {
+    public void flush() {
         passOn();
     }
 
@@ -120,14 +125,13 @@ final class ParallelRows implements RowSource.Listener, AutoCloseable {
         chunkChars = 0;
         room.acquireUninterruptibly(chars);
         allDone = CompletableFuture.supplyAsync(() -> read(readings), readers)
-                .thenAcceptBothAsync(allDone, (steps, _) -> steps.forEach(Runnable::run), inOrder)
+                .thenAcceptBothAsync(allDone, (read, _) -> take.accept(read), inOrder)
                 .whenComplete((_, _) -> room.release(chars));
     }
 
-    private List<Runnable> read(List<Consumer<RowSource.Listener>> readings) {
-        List<Runnable> steps = new ArrayList<>(readings.size());
-        RowSource.Listener listener = listeners.apply(steps::add);
+    private C read(List<Consumer<RowSource.Listener>> readings) {
+        C listener = newChunk.get();
         readings.forEach(reading -> reading.accept(listener));
-        return steps;
+        return listener;
     }
 }

@@ -7,23 +7,27 @@ import clickledger.server.http.Values;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file's rows, in their order and counted from 1. DuckDB gives each value as text, so the rules are those of the other formats. */
+/** A Parquet file's rows, in their order and counted from 1. Each value becomes text, so the rules are those of the other formats. */
 final class ParquetRows implements RowSource, AutoCloseable {
     private static final Limits LIMITS = new Limits(2, 2L << 30, 0);
     private static final Pattern EXACT_AS_TEXT =
-            Pattern.compile("U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|\"NULL\"");
+            Pattern.compile("U(TINY|SMALL|BIG)INT|UINTEGER|U?HUGEINT|DOUBLE|\"NULL\"");
     private static final List<String> TIMES = List.of("event_time", "received_at", "service_period");
 
     /** Only {@code export --clicks} has all of these. Its ids are stored ones, whatever they look like. */
@@ -71,12 +75,9 @@ final class ParquetRows implements RowSource, AutoCloseable {
         unread.forEach(listener::ignored);
         String values = columns.stream().map(Column::sql).collect(Collectors.joining(", "));
         try {
-            database.stream("SELECT " + values + " FROM " + table, result -> take(result, listener));
+            database.streamChunks("SELECT " + values + " FROM " + table, chunk -> take(chunk, listener));
         } catch (EngineException e) {
             throw new IOException("it can't be read past row " + row + ": " + e.getMessage(), e);
-        }
-        if (row != count) {
-            throw new IOException("it has " + count + " rows, but " + row + " were read");
         }
     }
 
@@ -140,6 +141,9 @@ final class ParquetRows implements RowSource, AutoCloseable {
         if (type.equals("VARCHAR") || type.equals("UUID")) {
             return new Column(field, text, ofTexts);
         }
+        if (type.matches("(TINY|SMALL|BIG)INT|INTEGER")) {
+            return new Column(field, value + "::BIGINT", Cell.Form.PLAIN);
+        }
         if (EXACT_AS_TEXT.matcher(type).matches() || (type.equals("DATE") && TIMES.contains(field))) {
             return new Column(field, text, Cell.Form.PLAIN);
         }
@@ -153,31 +157,52 @@ final class ParquetRows implements RowSource, AutoCloseable {
             boolean hasZone = type.contains("TZ") || type.endsWith("TIME ZONE");
             return new Column(
                     field,
-                    "if(isfinite(" + value + "), (" + ms + ")::VARCHAR, " + text + ")",
+                    "if(isinf(" + value + "), " + Times.INFINITY + ", " + ms + ")::BIGINT",
                     hasZone ? Cell.Form.INSTANT : Cell.Form.LOCAL_TIME);
         }
         throw new IOException("its column " + field + " has the type " + type + "; write it as "
                 + (TIMES.contains(field) ? "a timestamp" : "text or as a 64-bit integer"));
     }
 
-    private void take(ResultSet result, Listener listener) throws SQLException {
-        @Nullable String[] values = new String[columns.size()];
-        int chars = 0;
-        for (int place = 0; place < values.length; place++) {
-            String value = result.getString(place + 1);
-            values[place] = value;
-            chars += value == null ? 0 : value.length();
+    /** DuckDB's memory is valid only until its next chunk. */
+    private void take(DuckDBDataChunkReader chunk, Listener listener) {
+        int rows = (int) chunk.rowCount();
+        List<IntFunction<@Nullable String>> texts = new ArrayList<>();
+        long chars = 0;
+        for (int place = 0; place < columns.size(); place++) {
+            DuckDBReadableVector vector = chunk.vector(place);
+            if (vector.getType() == DuckDBColumnType.BIGINT) {
+                long[] numbers = new long[rows];
+                BitSet nulls = new BitSet();
+                Arrays.setAll(numbers, i -> vector.getLong(i, 0));
+                IntStream.range(0, rows).filter(vector::isNull).forEach(nulls::set);
+                texts.add(i -> nulls.get(i) ? null : Long.toString(numbers[i]));
+                chars += (long) Long.BYTES * rows;
+            } else {
+                @Nullable String[] values = new String[rows];
+                for (int i = 0; i < rows; i++) {
+                    String value = vector.isNull(i) ? null : vector.getString(i);
+                    values[i] = value;
+                    chars += value == null ? 1 : value.length();
+                }
+                texts.add(i -> values[i]);
+            }
         }
-        long number = ++row;
-        onRowsRead.accept(number);
-        listener.apart(chars, rows -> rows.row(number, cells(values), null));
+        long first = row + 1;
+        row += rows;
+        onRowsRead.accept(row);
+        listener.apart(rows, (int) Math.min(chars, Integer.MAX_VALUE / 2), each -> {
+            for (int i = 0; i < rows; i++) {
+                each.row(first + i, cells(texts, i), null);
+            }
+        });
     }
 
-    private Map<String, Cell> cells(@Nullable String[] values) {
-        Map<String, Cell> cells = new LinkedHashMap<>();
-        for (int place = 0; place < values.length; place++) {
+    private Map<String, Cell> cells(List<IntFunction<@Nullable String>> texts, int i) {
+        Map<String, Cell> cells = Cell.mapOf(columns.size());
+        for (int place = 0; place < columns.size(); place++) {
             Column column = columns.get(place);
-            String value = values[place];
+            String value = texts.get(place).apply(i);
             if (column.form == Cell.Form.STRAY) {
                 cells.merge(column.name, new Cell(value == null ? "" : value, column.form), Cell::and);
             } else {

@@ -16,13 +16,13 @@ interface RowSource {
          */
         void row(long line, Map<String, Cell> cells, @Nullable String flaw);
 
-        /** Takes the reading of a row, which depends on nothing that later rows change. It may run later, and on another thread. */
-        default void apart(int chars, Consumer<Listener> reading) {
+        /** Takes the reading of some rows, which depends on nothing that later rows change. It may run later, and on another thread. */
+        default void apart(int rows, int chars, Consumer<Listener> reading) {
             reading.accept(this);
         }
 
-        /** Hears that the next row may be long in coming. */
-        default void mayWait() {}
+        /** Hears that no more rows may come for a while. */
+        default void flush() {}
 
         void badRow(long line, String problem);
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads times: epoch milliseconds, or year first in the usual spellings, or by the user's pattern. */
 final class Times {
+    /** The milliseconds of a timestamp that is before or after all times. */
+    static final long INFINITY = Long.MAX_VALUE;
+
     private static final DateTimeFormatter YEAR_FIRST = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .appendPattern("[uuuu-M-d][uuuu/M/d]['T'][ ]H:mm[:ss")
@@ -123,11 +126,11 @@ final class Times {
     }
 
     private static Instant asUtc(String field, Cell timestamp) {
-        try {
-            return Instant.ofEpochMilli(Long.parseLong(timestamp.text()));
-        } catch (NumberFormatException _) {
-            throw new BadRow(field + " " + Values.quote(timestamp.text()) + " is no time");
+        long timeMs = Long.parseLong(timestamp.text());
+        if (timeMs == INFINITY) {
+            throw new BadRow(field + " 'infinity' is no time");
         }
+        return Instant.ofEpochMilli(timeMs);
     }
 
     /** Null unless it is {@link #USUAL}, perhaps with a fraction, and with Z, an offset like +01 or +01:00, or neither. */

@@ -21,8 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +43,12 @@ final class Upload<T> {
 
         T item(InputRow row, Path file);
 
-        /** Whether any threads may make the items, ahead of the rows above. Only if it has no {@link #unknownColumns}. */
-        default boolean makesItemsApart() {
-            return false;
+        /**
+         * Null unless any threads may make the items, and many are sent together in place of {@link #submit}. Such a kind has no unknown
+         * columns, totals, rows that are left out, or repeats.
+         */
+        default @Nullable Supplier<Chunk.Packer<T>> packers(ClickLedgerClient client) {
+            return null;
         }
 
         /** The column that the row's currency is taken from, if that has another name. */
@@ -113,12 +114,16 @@ final class Upload<T> {
         }
     }
 
-    private record Sent<T>(
+    record Sent<T>(
             Path file,
             long line,
             @Nullable T item,
             @Nullable String currencyColumn,
             CompletableFuture<Outcome> outcome) {
+        static <T> Sent<T> bad(Path file, long line, String problem) {
+            return new Sent<>(file, line, null, null, CompletableFuture.completedFuture(invalid(problem)));
+        }
+
         /** The cluster knows the currency only by the name that it was sent under. */
         String inItsOwnTerms(String problem) {
             return currencyColumn == null || !problem.startsWith("currency is ")
@@ -143,6 +148,8 @@ final class Upload<T> {
     private final Output output;
     private final Deque<Sent<T>> unsettled = new ArrayDeque<>();
 
+    private final Deque<Chunk<T>> unsettledChunks = new ArrayDeque<>();
+
     /** Failures that a row below may yet explain. */
     private final Deque<Sent<T>> doubtful = new ArrayDeque<>();
 
@@ -162,6 +169,10 @@ final class Upload<T> {
         this.times = new Times(options.timeFormat, options.zone);
         this.output = output;
         progress = output.progressOf("rows");
+    }
+
+    static Outcome invalid(String problem) {
+        return new Outcome(Outcome.Status.REJECTED, "invalid", problem);
     }
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
@@ -235,12 +246,21 @@ final class Upload<T> {
         try (InputFile input = new InputFile(file, wantedFields(), options)) {
             position = input::position;
             RowSource source = input.rows();
-            Survey actions = source instanceof JsonRows ? survey : null;
-            IgnoredColumns ignored = new IgnoredColumns();
-            Function<Executor, RowSource.Listener> sending =
-                    inOrder -> new Sending(file, source, actions, watch, client, ignored, inOrder);
-            try (ParallelRows parallel = kind.makesItemsApart() ? new ParallelRows(sending) : null) {
-                input.read(parallel == null ? sending.apply(Runnable::run) : parallel);
+            Supplier<Chunk.Packer<T>> packers = client == null ? null : kind.packers(client);
+            if (packers == null) {
+                input.read(new Sending(file, source, source instanceof JsonRows ? survey : null, watch, client));
+            } else {
+                IgnoredColumns ignored = new IgnoredColumns();
+                try (ParallelRows<Chunk<T>> rows = new ParallelRows<>(
+                        () -> new Chunk<>(
+                                kind,
+                                packers.get(),
+                                file,
+                                cells -> new InputRow(cells, times, source.commaGroupsDigits())),
+                        chunk -> send(chunk, ignored),
+                        watch::isChanging)) {
+                    input.read(rows);
+                }
             }
         } catch (IOException | UnknownFieldMet e) {
             settle(0);
@@ -255,26 +275,34 @@ final class Upload<T> {
         leftOut.clear();
     }
 
-    /** Takes rows of one file. */
+    private void send(Chunk<T> chunk, IgnoredColumns ignored) {
+        chunk.ignoredColumns.forEach(ignored::add);
+        String remark = ignored.takeRemark();
+        if (remark != null) {
+            output.progress("%s: %s", chunk.file, remark);
+        }
+        chunk.notes.forEach(note -> tell(chunk.file, note.line(), note.text()));
+        chunk.send();
+        rows += chunk.size();
+        unsettledChunks.add(chunk);
+        settle(MAX_UNSETTLED);
+    }
+
+    /** Takes the rows of one file. */
     private final class Sending implements RowSource.Listener {
         private final Path file;
         private final RowSource source;
         private final @Nullable Survey actions;
         private final FileWatch watch;
         private final @Nullable ClickLedgerClient client;
-        private final IgnoredColumns ignored;
-        private final Executor inOrder;
+        private final IgnoredColumns ignored = new IgnoredColumns();
 
         Sending(
                 Path file,
                 RowSource source,
                 @Nullable Survey actions,
                 FileWatch watch,
-                @Nullable ClickLedgerClient client,
-                IgnoredColumns ignored,
-                Executor inOrder) {
-            this.ignored = ignored;
-            this.inOrder = inOrder;
+                @Nullable ClickLedgerClient client) {
             this.file = file;
             this.source = source;
             this.actions = actions;
@@ -298,53 +326,34 @@ final class Upload<T> {
             if (unknown != null) {
                 unknown.idleMarksOf(row).forEach(ignored::add);
             }
+            String remark = ignored.takeRemark();
+            if (remark != null) {
+                output.progress("%s: %s", file, remark);
+            }
             try {
                 T item = kind.item(row, file);
                 if (flaw != null) {
                     throw new BadRow(flaw);
                 }
-                String currencyColumn = kind.currencyColumn(row);
-                inOrder.execute(() -> send(line, item, currencyColumn));
+                add(new Sent<>(file, line, item, kind.currencyColumn(row), submit(client, line, item)));
             } catch (BadRow | IllegalArgumentException bad) {
-                inOrder.execute(this::tellOfIgnored);
                 badRow(line, String.valueOf(bad.getMessage()));
             }
         }
 
-        private void send(long line, T item, @Nullable String currencyColumn) {
-            tellOfIgnored();
-            try {
-                add(new Sent<>(file, line, item, currencyColumn, submit(client, line, item)));
-            } catch (BadRow | IllegalArgumentException bad) {
-                reject(line, String.valueOf(bad.getMessage()));
-            }
-        }
-
-        private void tellOfIgnored() {
-            String remark = ignored.takeRemark();
-            if (remark != null) {
-                output.progress("%s: %s", file, remark);
-            }
-        }
-
-        private void reject(long line, String problem) {
-            Outcome rejected = new Outcome(Outcome.Status.REJECTED, "invalid", problem);
-            add(new Sent<>(file, line, null, null, CompletableFuture.completedFuture(rejected)));
-        }
-
         @Override
         public void badRow(long line, String problem) {
-            inOrder.execute(() -> reject(line, problem));
+            add(Sent.bad(file, line, problem));
         }
 
         @Override
         public void note(long line, String remark) {
-            inOrder.execute(() -> tell(file, line, remark));
+            tell(file, line, remark);
         }
 
         @Override
         public void ignored(String column) {
-            inOrder.execute(() -> ignored.add(column));
+            ignored.add(column);
         }
 
         @Override
@@ -374,6 +383,12 @@ final class Upload<T> {
 
     /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
     private void settle(int leave) {
+        while (!unsettledChunks.isEmpty()
+                && (rows - reported > leave
+                        || leave == 0
+                        || unsettledChunks.getFirst().isDone())) {
+            unsettledChunks.removeFirst().forEach(this::report);
+        }
         while (doubtful.size() > leave) {
             report(doubtful.removeFirst());
         }

@@ -61,9 +61,14 @@ final class WantedFields {
     /** The field that a column or property of this name holds. For any thread. */
     @Nullable
     String named(String name) {
-        if (keysByName.size() >= MAX_REMEMBERED_NAMES) {
-            keysByName.clear();
+        String key = keysByName.get(name);
+        if (key == null) {
+            key = ColumnNames.key(name);
+            if (keysByName.size() >= MAX_REMEMBERED_NAMES) {
+                keysByName.clear();
+            }
+            keysByName.put(name, key);
         }
-        return byKey.get(keysByName.computeIfAbsent(name, ColumnNames::key));
+        return byKey.get(key);
     }
 }

@@ -16,7 +16,6 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,7 +43,7 @@ class ParallelRowsTest {
     @TempDir
     Path folder;
 
-    private record Recorder(Executor inOrder, Consumer<String> heard) implements RowSource.Listener {
+    private record Recorder(List<String> heard) implements RowSource.Listener {
         @Override
         public void row(long line, Map<String, Cell> cells, @Nullable String flaw) {
             note(line, cells + " " + flaw);
@@ -62,7 +61,7 @@ class ParallelRowsTest {
 
         @Override
         public void note(long line, String remark) {
-            inOrder.execute(() -> heard.accept(line + " " + remark));
+            heard.add(line + " " + remark);
         }
     }
 
@@ -84,7 +83,7 @@ class ParallelRowsTest {
         List<String> together = new ArrayList<>();
 
         try (InputFile input = new InputFile(file, FIELDS, new FileOptions())) {
-            input.read(new Recorder(Runnable::run, alone::add));
+            input.read(new Recorder(alone));
         }
         readOnAllCores(file, together::add);
 
@@ -145,7 +144,8 @@ class ParallelRowsTest {
 
     private static void readOnAllCores(Path file, Consumer<String> heard) throws IOException {
         try (InputFile input = new InputFile(file, FIELDS, new FileOptions());
-                ParallelRows rows = new ParallelRows(inOrder -> new Recorder(inOrder, heard))) {
+                ParallelRows<Recorder> rows = new ParallelRows<>(
+                        () -> new Recorder(new ArrayList<>()), chunk -> chunk.heard.forEach(heard), () -> false)) {
             input.read(rows);
         }
     }

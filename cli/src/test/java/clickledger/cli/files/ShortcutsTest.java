@@ -63,6 +63,38 @@ class ShortcutsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aPlainLineIsSplitAsAnyOther(Dialect dialect) throws IOException {
+        int plainLines = 0;
+        for (int i = 0; i < 2_000; i++) {
+            StringBuilder text = new StringBuilder();
+            while (text.length() < 60) {
+                text.append(any("abc", "é€", ",", ",", " ", "\t", "\n", "\r\n", any("\r", "\"", "\\", "\0")));
+            }
+            List<Line> lines = new ArrayList<>();
+            Reader inPieces = new StringReader(text.toString()) {
+                @Override
+                public int read(char[] into, int offset, int length) throws IOException {
+                    return super.read(into, offset, 1 + random.nextInt(30));
+                }
+            };
+            CsvSplitter splitter = new CsvSplitter(inPieces, ',', dialect, 1);
+            while (splitter.hasNext()) {
+                CsvSplitter.PlainLines plain = splitter.nextPlain(_ -> true);
+                if (plain == null) {
+                    lines.add(splitter.next(3));
+                } else {
+                    plainLines++;
+                    plain.forEach(lines::add);
+                }
+            }
+
+            assertThat(lines).isEqualTo(lines(new StringReader(text.toString()), dialect));
+        }
+        assertThat(plainLines).isGreaterThan(1_000);
+    }
+
     @Test
     void plainDigitsAreReadUpToTheLargestLong() {
         assertThat(number("000")).isZero();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Artifacts {
     private static final Set<String> NULLS = Set.of("NULL", "null", "\\N", "NaN", "nan", "NaT", "<NA>", "None", "#N/A");
 
+    private static final int LONGEST_NULL =
+            NULLS.stream().mapToInt(String::length).max().orElseThrow();
+
     /** Trackers number their macros, as in {@code aff_sub2}. An id in brackets has more digits. */
     private static final String MACRO_NAME = "[a-z_.-]+(\\d{1,2}[a-z_.-]*)?";
 
@@ -73,6 +76,6 @@ public final class Artifacts {
 
     /** Whether a CSV value is how some program writes a null. Words such as {@code unknown} may be a real source. */
     public static boolean isNull(String text) {
-        return NULLS.contains(text);
+        return text.length() <= LONGEST_NULL && NULLS.contains(text);
     }
 }

@@ -36,7 +36,8 @@ final class BackfillBenchmark {
     /** All of it is near the backfill's rows. */
     private static final long HISTORY_MS = 2 * BillingCalendar.DAY_MS;
 
-    private static final long NOW_MS = CheckedIndex.START_MS + 5 * BillingCalendar.DAY_MS;
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final long NOW_MS = START_MS + 5 * BillingCalendar.DAY_MS;
     private static final IdHash HASH = new IdHash(1);
 
     private BackfillBenchmark() {}
@@ -121,7 +122,7 @@ final class BackfillBenchmark {
     /** New rows are from the middle of the history. */
     private static long timeOf(long number) {
         long stored = (long) SEGMENTS * SEGMENT_ROWS;
-        return CheckedIndex.START_MS + (number < stored ? number * HISTORY_MS / stored : HISTORY_MS / 2);
+        return START_MS + (number < stored ? number * HISTORY_MS / stored : HISTORY_MS / 2);
     }
 
     /** A row's position is the number of its id. */
