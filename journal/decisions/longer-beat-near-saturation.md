@@ -1,5 +1,7 @@
 # A longer beat saves 4% near saturation, and is not built in
 
+[Later](click-path-of-0.5.0.md#the-beat) the 10 ms beat became the usual one at lower rates too. One of 20 ms is still not built in.
+
 **Problem.** Each round costs messages, log entries and syncs, whatever it carries. [One run](../measurements/click-path-of-0.4.1.md#each-prototype) had a beat of 20 ms save 80 ns an attempt, and raise the p50 from 20 ms to 30.
 Equal runs differ by ten times that gain.
 

@@ -7,6 +7,8 @@ gathering 459, judging 626, old rows 476 and the day's index 274.
 
 **The decision.** [A quick recount](../../docs/internals/sealing.md#the-quick-recount) goes through the day in slices, on two replicas of each shard. It may only confirm the ledger.
 
+Since then, [a slice waits while the cores are busy](click-path-of-0.5.0.md#the-recount-beside-a-peak).
+
 ## How to count
 
 | option | µs an attempt | why not, or why |

@@ -1,10 +1,13 @@
 #!/bin/bash
 # Runs one group of cases in a primed build with knobs.patch. It needs 32 cores, and 40 GB in /dev/shm.
-run="timeout 150 $(dirname "$0")/run.py"
+run="timeout 200 $(dirname "$0")/run.py"
 case $1 in
   table)
     $run new "1 17 4" "0.25 0 21 knobs=5:1,10:1,20:1" "2.4 1 6" "3.5 2 7 profile --routing --request-size 500" \
       "3.5 1 7 profile --routing" "6 1 9 --routing"
+    ;;
+  top) # Needs no patch.
+    $run top "5.5 24 10 --routing"
     ;;
   knobs)
     CORES=24-29 GENERATOR=30-31 PORT=7600 $run 25k "0.025 44 36 --scale 0.1 knobs=5:1,10:0.2,20:0.2" &
