@@ -5,7 +5,7 @@
 | target | result | what stands in the way |
 |---|---|---|
 | Above ClickHouse, saturated | 3.5 million/s against 5.3 to 5.4, before the changes below. **Not timed after them** | CPU. By the next row, ten cores would take 4.3 to 4.9 million |
-| 1.5 µs an attempt | 2.32, 2.03, 2.32, without the recount | [The stages](#the-stages): work on each row behind the log is 1,100 to 1,450 ns, in nine stages, and most of it is done on two replicas |
+| 1.5 µs an attempt | 2.32, 2.03, 2.32, without the recount | [The stages](#the-stages): work on each row behind the log is 1,200 to 1,500 ns, in nine stages of which none has over 250 |
 | 4 million/s within a p99 of 50 ms | At 3.5 million the p50 is 31 to 39 and the p99 84 to 205 | 7.1 to 8.4 of ten cores are busy there. The runs include the sender's cold start |
 | JSON, 2.8 million/s within 50 ms | At 2.4 million the p99 was 215, 38 and 602 before the changes, and 0.4.1's 262, 32 and 205 | 3.1 to 3.3 µs, so 2.8 million need nine cores. The compilers had a quarter of that |
 | 130 bytes sent, 160 written | 168 to 201; 220 to 251 | The archive's two copies are 64 of those sent and 96 of those written. [Writing once](write-each-click-once.md) meets both, and lost for other reasons |
@@ -121,6 +121,6 @@ Long ids fell behind with two cores idle. We did not trace whether the nodes or 
 ## What went wrong
 
 - **The second sitting lost its saturated phase** to the script's own time limit, in all three runs. `knobs.sh top` repeats it.
-- ClickHouse was offered 5.8 million there, on a disk that those runs had left full of files. One run passed its limit, and two confirmed 4.04 and 4.63 million. We quote the better sitting.
+- ClickHouse was offered 5.8 million there, on a disk on which those runs had left their data. One run passed its limit, and two confirmed 4.04 and 4.63 million. We quote the better sitting.
 - Its phase of JSON at 2.4 million had a second of warm-up, and so timed the generator's start: 2.62, 2.64 and 2.67 million a second, with a p99 of 438, 485 and 689 ms.
 - On four busy cores, a beat of 10 ms showed no gain at 100,000 a second. Commits there were probably slower than either beat.
