@@ -75,7 +75,7 @@ final class ParquetRows implements RowSource, AutoCloseable {
         unread.forEach(listener::ignored);
         String values = columns.stream().map(Column::sql).collect(Collectors.joining(", "));
         try {
-            database.streamChunks("SELECT " + values + " FROM " + table, chunk -> take(chunk, listener));
+            database.streamChunks("SELECT " + values + " FROM " + table, count, chunk -> take(chunk, listener));
         } catch (EngineException e) {
             throw new IOException("it can't be read past row " + row + ": " + e.getMessage(), e);
         }
