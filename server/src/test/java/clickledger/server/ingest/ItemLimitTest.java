@@ -217,10 +217,21 @@ class ItemLimitTest {
         assertThat(nodes).noneMatch(node -> node.limit.hasQueue(nowMs * MS));
     }
 
+    /** With no backlog to show the shard's capacity, a lower limit costs too little to look like a mistake. */
+    @Test
+    void aLongerWayGetsNothingRefused() {
+        run(5_000, 25_000, FAST);
+        nodes.forEach(node -> node.wayMs = 220);
+        run(30_000, 25_000, FAST);
+
+        assertThat(refused).isZero();
+    }
+
     @Test
     void aFarNodeKeepsItsShareOfAnOverloadedShard() {
+        commitMs = 5;
         nodes.forEach(node -> node.wayMs = 10);
-        nodes.getFirst().wayMs = 80;
+        nodes.getFirst().wayMs = 70;
         run(2_000, 0.5 * FAST, FAST);
         run(20_000, 1.5 * FAST, FAST);
         run(5_000, 1.5 * FAST, FAST);
