@@ -1,8 +1,10 @@
-# K157 and lossy links: open on real networks and at real sizes
+# K157, bad links and far senders: open on real networks and at real sizes
 
-None gave a wrong total, and none has a `@KnownIssue` test, since both are matters of time on busy machines.
+None gave a wrong total, and none has a `@KnownIssue` test.
 
 | bug | measured | cause |
 |---|---|---|
 | K157, a flood under one token | A sender of 2,000 clicks a second is no longer refused, but [has a p99 of 0.3 to 0.6 s](../decisions/fair-tokens.md#passing-the-leaders-queue) | Each thread on its way waits for a core |
-| A link that begins to lose packets at the peak | [Clicks are refused for some seconds](../decisions/a-detour-is-no-overload.md#measured-on-one-machine) | Each route waits for its own queue to prove it |
+| A link that begins to lose packets at the peak | [Clicks are refused for some seconds](../decisions/a-detour-is-no-overload.md#measured-on-one-machine) | Each route waits for its own queue to prove it, and a trial can pass by luck |
+| One relay at the peak | [A quarter of its region's clicks are refused](../decisions/a-detour-is-no-overload.md#on-five-machines-again) | Probably its network |
+| Far clients in an overload | [They are starved](../decisions/a-detour-is-no-overload.md#the-top-rate) | Near senders refill a node's room first |

@@ -265,7 +265,7 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 
 ## Replicas, disks and the network
 
-- [K157 and lossy links: open on real networks and at real sizes](2027-01-10-open-at-real-sizes.md)
+- [K157, bad links and far senders: open on real networks and at real sizes](2027-01-10-open-at-real-sizes.md)
 - [A container's uptime made restarts count as reboots](2027-01-10-uptime-under-lxcfs.md)
 - [How each admitted limit ended](2027-01-07-admitted-limits.md)
 - [A leader's wrong value was shown until it was mended](2027-01-07-believed-leader.md)

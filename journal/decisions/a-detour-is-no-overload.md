@@ -53,6 +53,21 @@ Those times of refusals count from the first change of a route. The gain of the 
 
 **Under loss, clicks are still refused for some seconds.** Each of the eight routes leaves only once its own queue has lost two races, and until then the link does carry less than is offered.
 
+## On five machines again
+
+The machines were slower than the first ones, and the build was cb5c8d94, with all of the above. One run each, and exact where checked.
+
+| a-b | longest gap in clicks, s | oldest watermark, s | of the probe's clicks, refused in the worst 5 s |
+|---|---|---|---|
+| Cut for 25 s | 2.1 | 5.0 | None in a, 8% in b and **27% in c**, from about 10 s after the cut until it healed |
+| Loses 1% for 28 s | | **12.4** | 18% in a, **68% in b**, none in c |
+
+**So lasting refusals are not gone there.** In the cut, medians rose from 330 ms to 450 and more, with a way of 200, and the relay was then avoided for holding up packets. So this queue was real, and probably in the relay's network:
+it carries all of a-b's traffic twice, in a tunnel on its own cores. Fewer bytes through it would take a follower that passes entries on to its region. That was not built.
+
+Under loss, all routes had left within 6 s. But two passed a trial 6 to 7 s later, and stayed on the lossy link for 11 s more. So a link that was left as slow now waits 20 s for its first trial, which doubles with each relapse.
+**That is tested only on the model of `RouteChoiceTest`.** It makes a relapse rarer and no shorter, and a false detour lasts longer.
+
 ## The top rate
 
 The same script offered 1.6 million a second by the routing client, to nodes with two cores each. **It decides nothing:** three regions confirmed 1.18 million before and 0.97 after, beside other loads, and no distance only 0.76,
@@ -61,8 +76,16 @@ with idle cores, since the generator also carries the packets. No route moved in
 The run after the change does show the uneven leads. One node had 1.97 of its two cores in use and the others 1.2 to 1.5, and a fifth of the limits were in overload. That fits [the estimate](distance.md#the-top-rate)
 of 80% for five click shards on four near nodes. Four or eight shards divide evenly.
 
+**But that is not the limit on five machines.** Offered 1.2 million, they confirmed 0.8 with five shards and with four, with 2.8 of 4 cores busy and 168,000 packets a second in the tunnels. Four shards did lower the p99
+at 250,000 a second, from 71, 75 and 133 ms to 54, 58 and 117. What bounds the rate there was not found.
+
+In both runs **the far region's clients were starved,** to under 50,000 a second against 250,000 to 590,000. [A model](../experiments/detours/windows.py) of six windows before one node shows the same, and why: a near sender
+refills the room that its answer frees before a far one's request can arrive. Of 400 requests a second, each sender 64 ms away gets about 5. Growth by at least a request a round trip hardly helps. Refusing at random from
+three quarters of the limit on gives it about 15, and both together about 25, of a fair 67. None was built, since none is a cure, and their cost in rate could not be timed. A share for each sender at the node would be one.
+
 ## Left
 
+- A relay that is chosen for silence may have a thin leg, which is left only after the rest of 5 s. In one of 300 simulated schedules, counts so stood for 4.98 s.
 - After a second change of cuts, the only relay may lie behind a link that was given up. In 200 simulated schedules clicks and counts then stood for under 5 s. `BadLinkSchedule` allows 6 and 8.
 - A link whose queue is full for over a second is left even if overload is the cause. Three routes of 870 did so on thirty machines at 8 million a second.
 - Seven more were left within 4 s of a founding, while the nodes shook hands.

@@ -43,6 +43,10 @@ final class RouteChoice {
     private static final long FIRST_REST_MS = 5000;
 
     private static final long LONGEST_REST_MS = 5 * 60_000;
+
+    /** A lossy link can pass a trial by luck, and takes longer to leave than a silent one. So its first trial waits for so many rests. */
+    private static final int RESTS_IF_SLOW = 4;
+
     private static final long REST_AFTER_TRIAL_MS = 2000;
     private static final long RELAPSE_MS = 20_000;
     private static final long TRIAL_GAP_MS = 3000;
@@ -83,6 +87,7 @@ final class RouteChoice {
     private long nextRaceMs;
     private long nextCopyRaceMs;
     private long asideEndedMs;
+    private long firstTrialMs;
     private long restMs;
     private long restUntilMs = -RELAPSE_MS;
 
@@ -227,12 +232,17 @@ final class RouteChoice {
         if (++losses >= (away ? LOSSES_IF_AWAY : needed)) {
             restMs = nowMs < restUntilMs + RELAPSE_MS ? Math.min(LONGEST_REST_MS, 2 * restMs) : FIRST_REST_MS;
             restUntilMs = nowMs + restMs;
+            if (via == DIRECT && !run.silent) {
+                firstTrialMs = nowMs + Math.min(LONGEST_REST_MS, RESTS_IF_SLOW * restMs);
+            }
             move(winner, run.silent ? Detours.Cause.SILENT : Detours.Cause.SLOW, false);
         }
     }
 
     private void tryDirect(Gauge gauge, boolean hurried, long distanceMs) {
-        if (trial == null && nowMs >= Math.max(restUntilMs, asideEndedMs + (hurried ? LATE_MS : TRIAL_GAP_MS))) {
+        if (trial == null
+                && nowMs >= firstTrialMs
+                && nowMs >= Math.max(restUntilMs, asideEndedMs + (hurried ? LATE_MS : TRIAL_GAP_MS))) {
             trial = new LinkTrial(means, gauge, distanceMs);
         }
         LinkTrial.Outcome outcome = trial == null ? LinkTrial.Outcome.OPEN : trial.look(gauge, hurried);

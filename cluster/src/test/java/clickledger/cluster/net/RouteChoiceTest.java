@@ -48,12 +48,24 @@ class RouteChoiceTest {
     @Test
     void eachTrialTellsWhatIsWrongNow() {
         links.bytesPerMs.put(DIRECT, STARVED);
-        links.runFor(15_000);
+        links.runFor(30_000);
         assertThat(links.found).isEqualTo(Detours.Cause.SLOW);
 
         links.bytesPerMs.put(DIRECT, 0L);
         links.runFor(15_000);
         assertThat(links.found).isEqualTo(Detours.Cause.SILENT);
+    }
+
+    @Test
+    void aLossyLinksGoodSecondsDoNotBringItBack() {
+        links.bytesPerMs.put(DIRECT, STARVED);
+        links.runFor(3000);
+        links.bytesPerMs.clear();
+        links.runFor(15_000);
+        assertThat(links.via()).isEqualTo(3);
+
+        links.runFor(10_000);
+        assertThat(links.via()).isEqualTo(DIRECT);
     }
 
     @Test
