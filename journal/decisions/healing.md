@@ -44,3 +44,12 @@ It is resumed after 30 s of answering, as Ceph marks a disk in again that it had
 - A node that answers for a moment in every half hour is never healed. Nor is one that answers and is of no use. Both page, as before.
 - All of a node's replicas find a place, or none moves.
 - The first node of an upgrade looks like any other, so it is healed if it takes over 30 minutes. It is resumed when it returns.
+
+## Checks
+
+| check | result |
+|---|---|
+| `HealingSchedule`, 300 seeds. A healing has about 10 to 15 steps, and the node returns at each | All pass. CI runs 20 |
+| 160 of the usual fault schedules on 4 and 6 nodes, with the wait cut to 1 s | All pass. Only 15 nodes were lost in them, and with a wait of 10 s none |
+| Seven rules taken out | Five failed their test at once. "One at a time" did not, since the moves ended within a round, so its test now stalls a receiver. The gate is backed by two other checks |
+| Four real, idle nodes with `heal.after=15s`, one run | Healthy again at most 24 s after the kill. A node that returned was resumed after about 35 s |
