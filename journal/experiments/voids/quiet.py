@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """quiet.py STEP...: from a checkout's root, takes three new nodes through sweeps and overloads. Each step prints a line.
 
-Steps: sweep; top; over:MODE:SECONDS (MODE is for pace-switches.patch; n sends no voids, and r uses the routing client); after (80% of the top rate, at once); peak.
+Steps: sweep; cold; top; over:MODE:SECONDS (MODE is for pace-switches.patch; n sends no voids, and r uses the routing client); after (80% of the top rate, at once); peak.
 Senders are killed as their step ends, except in `after`, `peak` and `exact:MODE`, an overload that is sent to its end. Those check their totals.
-CORES, GENERATOR, DATA, PORT and SCALE place and size it. For every eighth of an overload it prints, in 100,000s and 1,000s,
+CORES, GENERATOR, DATA, PORT and SCALE place and size it. For every tenth of an overload it prints, in 100,000s and 1,000s,
 clicks/voids/refused requests of clicks/cores/the generator's cores/voids that wait.
 """
 import collections, glob, json, os, random, re, shutil, subprocess, sys, tempfile, time, urllib.request
@@ -57,12 +57,53 @@ def sweep():
     print(*lines[2:], send("", "total", count=1), sep=", ", flush=True)
 
 
-def sample(run):
-    page = "".join(opener.open(f"http://127.0.0.1:{PORT + i}/metrics", timeout=10).read().decode() for i in range(3))
+def cold():
+    """After `sweep`, with DATA on a disk."""
+    for name, options in ("ordered", dict(count=VOIDS, skip=15 * VOIDS)), ("shuffled", dict(count=VOIDS // 4, skip=16 * VOIDS, of=9 * VOIDS, shuffled="true")):
+        if name == "ordered":
+            send("", "clicks", count=20 * VOIDS, skip=15 * VOIDS)
+        os.sync()
+        for path in glob.glob(folder + "/c/node-*/data/*/files/*"):
+            subprocess.run(["dd", "if=" + path, "iflag=nocache", "count=0", "status=none"])
+        print("cold", send(name, "voids", **options), flush=True)
+
+
+def sample(run, before=None):
+    pages = [opener.open(f"http://127.0.0.1:{PORT + i}/metrics", timeout=10).read().decode() for i in range(3)]
+    page = "".join(pages)
     total = lambda name: sum(float(v) for v in re.findall(rf"^clickledger_{name} (\S+)", page, re.M))
-    return [time.time(), total('gateway_attempts_total{result="(?:accepted|duplicate)"}') / 1e5, total('gateway_verdicts_total{result="(?:accepted|duplicate|pending)"}') / 1e3,
+    now = [time.time(), total('gateway_attempts_total{result="(?:accepted|duplicate)"}') / 1e5, total('gateway_verdicts_total{result="(?:accepted|duplicate|pending)"}') / 1e3,
             total('http_request_duration_seconds_count{code="429"[^ ]*clicks"}') / 1e3, sum(map(cpu, pids)), cpu(run.pid),
             total('gateway_verdicts_total{result="pending"}') / 1e3]
+    if before and env("TRACE"):
+        trace(pages, (now[4] - before[4]) / (now[0] - before[0]))
+    return now
+
+
+def trace(pages, cores, last={}):
+    """Appends to the file TRACE what may bound the shards, and the first two times that cores are idle, where the threads stand."""
+    page = "".join(pages)
+    by_shard = lambda name, unit: ",".join("%.0f" % (max(map(float, re.findall(rf'^clickledger_{name}{{shard="click-{s}"}} (\S+)', page, re.M)), default=0) / unit) for s in range(3))
+    total = lambda name: sum(float(v) for v in re.findall(rf"^{name}\S*(?: \S+)* (\S+)$", page, re.M))
+    stat = [sum(int(line.split()[i]) for line in read("/proc/stat").splitlines()[1:11]) for i in (3, 8)]
+    now = dict(s=time.time(), shard_refused=total("clickledger_shard_refused_items_total") / 1e3, gc_ms=total("jvm_gc_collection_seconds_sum") * 1e3, kernel=stat[0], steal=stat[1],
+               part_refused=total('clickledger_gateway_attempts_total{result="overloaded"') / 1e3)
+    said = [f"{key[:2] + key[-1]}{(now[key] - last[key]) / (now['s'] - last['s']):.0f}" for key in now if key != "s" and key in last]
+    last.update(now)
+    leads = "".join(str(node + 1) for s in range(3) for node in range(3) if f'replica_leading{{shard="click-{s}"}} 1' in pages[node])
+    with open(env("TRACE"), "a") as out:
+        print(f"{cores:.0f}c L{leads} seg{by_shard('shard_unarchived_segments', 1)} out{by_shard('shard_outbox_bytes', 1e6)} q{by_shard('shard_queued_bytes', 1e5)}",
+              f"un{total('clickledger_gateway_unanswered_attempts') / 1e3:.0f} av{total('clickledger_node_avoided'):.0f}", *said, file=out)
+        if 0 < cores < 6.5 * len(range(*map(int, CORES.split("-")))) / 9 and last.setdefault("dumps", 0) < 2:
+            last["dumps"] += 1
+            stands = collections.Counter()
+            for pid in pids * 2:
+                for thread in subprocess.run([JAVA[:-4] + "jcmd", str(pid), "Thread.print"], capture_output=True, text=True).stdout.split("\n\n"):
+                    frames = [f.split(".", 1)[0].split("$")[0] + "." + f.split(".")[-1] for f in re.findall(r"at clickledger(?:\.[a-z]+)+\.([A-Z][\w$.]+)\(", thread)]
+                    state = re.search(r"State: (\w)", thread)
+                    if state and len(frames) > 1:
+                        stands[thread[1:5] + " " + state[1] + " " + "<".join(frames[:1] + frames[1::3][:3])] += 1
+            print(*[f"{n} {where}" for where, n in stands.most_common(11)], sep="\n", file=out)
 
 
 def bench(rate, warm, seconds, *more):
@@ -78,10 +119,10 @@ def watch(name, rate, warm, seconds, *more, kill=True):
         time.sleep(0.2)
     time.sleep(warm + 1)
     samples, before = [sample(run)], threads()
-    every = max(2, seconds // 8)
+    every = max(2, seconds // 10)
     for _ in range((seconds - 1) // every):
         time.sleep(every)
-        samples.append(sample(run))
+        samples.append(sample(run, samples[-1] if name.startswith("over") else None))
     used = used_since(before)
     rates = lambda a, b: [(y - x) / (b[0] - a[0]) for x, y in zip(a[1:], b[1:])]
     mean, clicks = rates(samples[0], samples[-1]), max(1, (samples[-1][1] - samples[0][1]) * 1e5)
@@ -106,14 +147,17 @@ try:
     subprocess.run(["taskset", "-c", CORES, "./clickledger", "local", "up", "--dir", folder + "/c", "--port", str(PORT), "--set", "memory.ids=" + env("IDS", "4g"), "--set", "memory.heap=" + env("HEAP", "4g")], stdout=subprocess.DEVNULL)
     pids = [int(read(f).split()[0]) for f in glob.glob(folder + "/c/node-*/pid")]
     send("", "clicks", count=15 * VOIDS)
-    warm = bench(2e6 * SCALE, 12, 20, "--voided", "0.02")
-    time.sleep(19)
-    warm.kill()
+    if "cold" not in sys.argv:
+        warm = bench(2e6 * SCALE, 12, 20, "--voided", "0.02")
+        time.sleep(19)
+        warm.kill()
     top = 3e6 * SCALE
     for step, mode, seconds, *_ in ((step + "::").split(":") for step in sys.argv[1:]):
         open(folder + "/mode", "w").write(mode if mode.isdigit() else "3")
         if step == "sweep":
             sweep()
+        elif step == "cold":
+            cold()
         elif step == "top":
             top = watch("top", 3.8e6 * SCALE, 2, 9, "--buffer", "64")
         elif step in ("over", "exact"):
@@ -123,6 +167,9 @@ try:
         elif step == "peak":
             print("peak", result(bench(250_000 * SCALE, 25, 40, "--voided", "0.15", "--request-size", "5", "--ids", "long")), flush=True)
 finally:
+    if env("TRACE"):
+        said = collections.Counter(re.sub(r"\d+", "N", line[25:150]) for log in glob.glob(folder + "/c/node-*/*.log") for line in read(log).splitlines()[20:])
+        print(*[f"{n} {line}" for line, n in said.most_common(8)], sep="\n", file=open(env("TRACE"), "a"))
     for pid in pids:
         os.kill(pid, 9)
     shutil.rmtree(folder, ignore_errors=True)
