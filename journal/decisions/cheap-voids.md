@@ -22,6 +22,9 @@ ae969af4 alternated with this change. CPU is summed over the nodes, without the 
 - The ordered sweep voided every click of its stretch. One that voids 15% reads a page for every 150 voids, and not for every 1,000. That was not timed either.
 - The totals were read at once, and in four of the six runs the counts had not caught up. The runs below waited, and all were exact.
 - The peak with 15% voided, five clicks a request and long ids (`quiet.py peak`), in one run of 10 s after the change: 250,000/s, exact, 19.2 µs an attempt, a p99 of 28 ms, and freshness of 3.2 s.
+  A later run of 40 s, after 25 s of warm-up, also kept up and was exact, but took 26.2 µs and **had a p99 of 83 ms, against the limit of 50.** By 5 s that was 17 to 22 ms for 25 s, and then 157, 77 and 104. We did not trace the rise.
+  The first merges of histories fall about there, and so may the recount's work ahead.
+- On that later cluster a sweep took 17.0 µs in order, 23.9 in no order and 22.2 with no clicks, in one run each. Its totals were exact.
 
 `sweep.py` also drops the nodes' files from the page cache first. It ran on four cores of a **very busy** machine, shared with the sender, whose host may cache the disk. 8ddad141 alternated with the change.
 
@@ -52,6 +55,8 @@ Single figures are µs a void from profiles on that busy machine, where an order
 
 After the first three, the 28 were: the history on two replicas 4.1, the rest of applying 2.3, the leader's lookups and entry 3.3, the reads ahead 1.5, writing histories 2.1, the ledger and the archive 1.3, the log 1.9,
 the gateway 1.7, the collector 1.5, and 4.8 between nodes, much of which follows time and not voids. No part stands out. Merges of histories add about 1.3 for each of their tiers, of which a real shard has three.
+
+A second profile, on the busy machine, was as flat. Of an ordered sweep, applying took 15%, merges of histories 5%, the reads ahead 3% and the proposer 3%, and no method by itself 2%. In no order, the reads ahead rose to 10%, mostly for a page of each column for each void. Nothing was changed for it.
 
 **Age was the real cliff,** since each void asked every run of histories of the last 62 days. [An index and lulls](old-histories.md) have ended that.
 

@@ -18,7 +18,10 @@ Eight runs of the real size took the same reads as eight small ones. Cached figu
 | **With a lull,** on each loop | 0 | 0.4 | 0.3 | 0 | 2.2 to 2.4 | 3.1 |
 
 With runs of the real size, the index took 5.1 bytes an id, or 6% of the runs. Building it from nothing took 91 ns an id.
-AGED
+
+`aged.sh` gave one real node 18 million clicks and voided them all, which makes two large runs. It repeated 200,000 of the voids three times, twice after a kill that left four index files missing, cut, swapped or zeroed. All were answered `duplicate`, and the total was exact.
+No real cluster has been aged to 52 runs.
+
 ## Options
 
 | option | |

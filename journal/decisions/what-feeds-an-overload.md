@@ -1,7 +1,7 @@
 # What feeds an overload: a convoy in the client, and voids that overtake their clicks
 
 **The target is 90% of the top rate when three times that is offered. It was at 47 to 63%, and fell to 18% in [the runs that found the main cause](#the-convoy).** That cause is gone, and so are
-[the second encoding](../bugs/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **The rate has not been timed since.** The first sections tell what we believed before.
+[the second encoding](../bugs/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **It now [holds for 25 s, and misses over two minutes](#since-the-convoy).** The first sections tell what we believed before.
 
 ## The curve
 
@@ -80,6 +80,26 @@ A shard's queue shows at every node, so that now paces them too, if it holds ove
 ## After an overload
 
 Twice the overloading sender was killed, and a new one began at once at 80% of the top rate. Its p99 was 473 and 509 ms in its first 5 s, while it compiled, then 69 and 63, and then 56 and 57. Both runs were exact. They followed a convoy, so the nodes had no backlog.
+
+## Since the convoy
+
+`quiet.py` ran on the same kind of machine, with three unprimed nodes on ten cores, their data in memory, and plain JSON in requests of 100. The build was that of the index of histories. Each row is one run, and rates are million/s.
+
+| offered three times the top rate | top, just before | confirmed | µs an attempt | voids, thousand/s |
+|---|---|---|---|---|
+| For 25 s, with no voids | 2.41, 2.78 | 2.59 | 3.8 | |
+| For 25 s, sent to its end, and exact | the same | 2.60 | 3.7 | 1 to 2 |
+| For 2 minutes | 2.97, 1.96; and 3.26 afterwards | **1.60** | 4.5 | 0 to 2 |
+
+- **For 25 s it confirms 94% of the better top rate,** and voids no longer matter: the pace holds them to a thousandth of the clicks. The host took some CPU in those two runs.
+- **Over two minutes it confirms about half.** The offer was 5.9 million, three times the 1.96. In steps of 15 s it confirmed 1.9, 1.6, 1.1, 1.2, 1.1, 1.2, 2.7 and 2.2, on 10, 7, 5, 5, 4, 6, 10 and 10 cores. So for a minute the nodes refused clicks while half their cores were idle, and then they recovered by themselves.
+- **After it,** a new sender at 1.57 million had a p99 of 434 ms in its first 5 s, while it compiled, and then 26, 34, 86 and 25. It was exact. That is 80% of the 1.96, but only half of the best top rate.
+- The top rate itself swings between 0.9 and 3.9 from one 2 s to the next, with all cores busy. A recount that works ahead was probably running by then.
+
+**The idle minute is not traced.** No kind of thread was busy enough to be the bound, so something waits: a lead that has moved, the archive, room for segments, or a limit that has shrunk with the rate. Three busy cores at a twentieth of the rate never idled.
+With `TRACE=FILE`, the script now notes each shard's bounds, and where the threads stand once cores are idle.
+
+**The count of refusals says nothing.** It was 8,000 to 27,000 requests a second in good steps and bad. A full buffer of 47,000 requests that each wait about 5 s gives that many, whatever the nodes do.
 
 ## Left
 

@@ -10,5 +10,5 @@ for _ in $(seq 60); do [ $(ls $F | grep -c histories-index) -ge 16 ] && break; s
 ls -s $F | grep histories | xargs; repeats indexed
 kill -9 $(cut -d' ' -f1 $D/node-1/pid); sleep 1
 files=($F/histories-index*); rm ${files[0]}; truncate -s 5000 ${files[1]}; cp ${files[3]} ${files[2]}; dd if=/dev/zero of=${files[4]} bs=1k seek=9 count=999 conv=notrunc status=none
-up; repeats damaged; repeats again; send total; grep -c "index of verdict" $D/node-1/*.log
+up; repeats damaged; repeats again; send total; grep -h WARN $D/node-1/*.log
 kill -9 $(cut -d' ' -f1 $D/node-1/pid); rm -rf $D
