@@ -52,7 +52,7 @@ The order was always the same, so in the first row, which has one cycle a run, t
 **So 10 ms is now the usual beat:** over a quarter less CPU, for 1 to 3 ms of the p99. The next step saves a third as much and costs 9 ms.
 
 But a sender that waits for each answer would lose half of its rate. No count of writes tells it from a steady stream, and between beats nobody watches the sockets. So `WaitingSenders` tries both beats for a second of each minute,
-and keeps the short one if the long one costs a quarter of the writes. That rule has unit tests; the figures above are of fixed beats. A few waiting senders among many others get the long beat.
+and keeps the short one if the long one costs a quarter of the writes. The figures above are of fixed beats. With the rule, two waiting connections to one busy node averaged 270 writes a second over a minute, where the long beat allows 200. A few waiting senders among many others get the long beat.
 
 | not built | why |
 |---|---|
