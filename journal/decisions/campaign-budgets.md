@@ -65,4 +65,33 @@ Each ad had one entry. A real day has hundreds, and the meter reads them twice; 
 
 Pacing first went past every advertiser whenever the watermark moved, since one with no news costs only a few seeks. With a million advertisers, a click then showed after 24 s at the median and 51 s at worst,
 and the ledger's leaders kept changing. It now goes past those with new entries or changes, and past all only after a close or a midnight: 4.0 s, and 15.6 s at worst. A compiler shared the cores in both runs.
-The aim of 10 s is thus not shown for the worst case. A new leader sums all again, and sends all its campaigns.
+A new leader sums all again, and sends all its campaigns.
+
+## Pacing's worst case
+
+A profile of one node, with a million campaigns and only 2,000 clicks a second, showed work that had nothing to do with those clicks.
+
+| cause | cure | samples of `Pacing`, before and after |
+|---|---|---|
+| Changes that no checkpoint had filed yet counted as news in every round, up to 32,000 a shard | A cursor leaves out a table that has nothing after its number | The rest: 456, 314. What is left is mostly first sums |
+| Each page walked a tree of all advertisers, with a cache miss for each, to find the few that had changed | `PacedRows` keeps their moments in one array, and each campaign's row is kept packed | Pages: 205, 37 |
+| The cursor came after the rows, rows were written by reflection, and the client built a tree and parsed a time for each | As for [ads](spend.md#toward-a-snapshot-in-2-s) | A second reader took 6.4 s, and then 3.0 |
+
+On four shared cores the worst age did not follow: its p99 was 4.6 s in one run before, and 14.8 s in one run after. In the second, the profiled node began to sum many more campaigns with no node down, as it does when leads move to it.
+Its compilers were at work for 175 s in a run of 110. So the earlier 15.6 s probably came of starved young nodes too. [Further runs](../measurements/2027-01-10-spend-pacing-and-reads.md) have their own page.
+
+## Overdelivery before a seal
+
+`invoice changes` showed a late click as +5.00 where its invoice billed nothing, and a running total could not be held against the seal. Both now work out the open periods' lines.
+
+| option | trouble | built |
+|---|---|---|
+| Take them from `Pacing` | It sums all open periods as one, and between midnight and the seal there are two. It would also fill the heap for one look | no |
+| Add them to the tally's own step | That step is bounded by entries and can stop within an advertiser. The meter can't | no |
+| Only sealed lines | The last day's changes, which are the ones that people ask about, would still not add up | no |
+| **An unsaved close through the period, less one through the period before,** at the watermark of the other figures | It reads the entries of advertisers with campaigns twice more for each | yes |
+
+`BudgetHistoriesTest` holds both against the close that follows, in the model's stories and 50 histories.
+A line belongs to the day of its date, as in the journal for finance. So in another zone than the billing zone, some hours' clicks have their line under the neighbouring day.
+
+One advertiser is metered in one step. At the scan's 84 ns an entry, twice, the largest advertiser of a full day takes about 8 s by estimate, so these reads and the console's page of campaigns wait 25 s and not 4. That size was not run.

@@ -78,3 +78,16 @@ That leaves 6.6 ms for each of 300 pages, which follow one another. It has not b
 | 3 million ads over HTTP from three cold nodes: the first and the next three, s | 24, 15, 14, 11 | 16, 13, 10, 10 |
 
 The old code took 5.8 s on the same cores in a quieter minute, so these say little. A page is still a call to each shard and a round trip to the reader. From another region that alone is 300 round trips, which only larger pages would cure.
+
+## Columns
+
+A profile of five snapshots put the reader first: parsing 270 MB of JSON took its one thread 2 s each time. Writing it was a third of the nodes' work for spend.
+The Java client now reads `/v1/spend/columns`, in [the command's pages](../../docs/internals/columns.md) of 60,000 rows. That is 50 round trips. It asks a node before 0.5.0 for JSON, with the same cursor.
+
+| five snapshots of 3 million ads from young nodes, on four shared cores; one run each | s | the nodes' CPU, s |
+|---|---|---|
+| JSON, under a profiler | 20.1, 15.2, 11.0, 9.3, 10.6 | 54, 35, 23, 17, 20 |
+| Columns | 11.3, 4.9, 2.2, 2.2, 3.1 | 37, 14, 6, 5, 7 |
+
+Not built: several readers side by side, each with some shards. It would spread the parsing without making it less, and gives users a parameter to choose.
+[Further runs](../measurements/2027-01-10-spend-pacing-and-reads.md) have the age in a storm and a failover.
