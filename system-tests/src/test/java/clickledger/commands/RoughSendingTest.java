@@ -109,6 +109,24 @@ class RoughSendingTest {
                 .contains("the new clicks cost 0.000000 USD, or up to 7.000000 if an answer was lost");
     }
 
+    @Test
+    void theFirstCopyOfEachClickWinsAndBadRowsComeInOrderHoweverLongTheFile() throws IOException {
+        StringBuilder rows = new StringBuilder("click_id,advertiser_id,ad_id,event_time,cost_micros\n");
+        // An id's first copy costs 1, and its repeat 1,000 rows below costs far more.
+        for (int row = 0; row < 30_000; row++) {
+            boolean repeats = row / 1000 % 2 == 1;
+            rows.append("long-%d,1,1,%s,%d\n".formatted(repeats ? row - 1000 : row, NOON, repeats ? 1000 : 1))
+                    .append(row % 10_000 == 0 ? "unread,1,1,never,1\nrejected,1,1,2020-01-01T00:00:00Z,1\n" : "");
+        }
+
+        Command sent = Command.run(
+                cluster.local().directory(), "backfill", file("long.csv", rows.toString()), "--name=long", "--apply");
+
+        assertThat(sent.out()).contains("15,000 accepted, 15,000 duplicate, 6 bad", "the new clicks cost 0.015000 USD");
+        assertThat(sent.err())
+                .containsSubsequence("csv:3: ", "csv:4: ", "csv:10005: ", "csv:10006: ", "csv:20007: ", "csv:20008: ");
+    }
+
     /** For a file of one row. The proxy chooses its status by the request's size in bytes and the node's status. */
     private static Command behindAProxy(IntBinaryOperator statusOf, String words, String file) throws IOException {
         HttpServer proxy = HttpServer.create(

@@ -110,7 +110,11 @@ class WarehouseTest {
             assertThat(entries).containsExactly(other.resolve("billing_period=2027-01-05"));
         }
 
-        Files.delete(other.resolve("billing_period=2027-01-05/part-00000.parquet"));
+        Path part = other.resolve("billing_period=2027-01-05/part-00000.parquet");
+        assertThat(run("import", "--dry-run", part.toString()).succeeded().out())
+                .contains("\"event_time\":\"2027-01-05T");
+
+        Files.delete(part);
 
         assertThat(exportClicks("2027-01-05", other).err()).contains("doesn't hold just the files");
         assertThat(exportClicks("2027-01-09", other).err()).contains("is not sealed yet");

@@ -157,7 +157,7 @@ final class ParquetRows implements RowSource, AutoCloseable {
             boolean hasZone = type.contains("TZ") || type.endsWith("TIME ZONE");
             return new Column(
                     field,
-                    "if(isinf(" + value + "), " + Times.INFINITY + ", " + ms + ")::BIGINT",
+                    "if(" + value + " IS NULL, NULL, coalesce(" + ms + ", " + Times.INFINITY + "))::BIGINT",
                     hasZone ? Cell.Form.INSTANT : Cell.Form.LOCAL_TIME);
         }
         throw new IOException("its column " + field + " has the type " + type + "; write it as "

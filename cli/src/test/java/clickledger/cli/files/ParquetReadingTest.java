@@ -44,6 +44,7 @@ class ParquetReadingTest {
                 "* REPLACE (TIMESTAMP '2027-01-05 13:00:03.456999' AS event_time)",
                 "* REPLACE (TIMESTAMP_MS '2027-01-05 13:00:03.456' AS event_time)",
                 "* REPLACE (TIMESTAMP_NS '2027-01-05 13:00:03.456999999' AS event_time)",
+                "* REPLACE (TIMESTAMPTZ_NS '2027-01-05 13:00:03.456999999+01' AS event_time)",
                 "* REPLACE ('2027-01-05T12:00:03.456Z' AS event_time)",
                 "* REPLACE (epoch_ms(event_time) AS event_time)",
                 "* REPLACE (250::DECIMAL(9, 3) AS cost_micros, ad_id::DECIMAL(38, 9) AS ad_id)",
