@@ -11,7 +11,7 @@ describes the product as it is. "The trials" are small programs that timed singl
 | The whole | [One fault sends one page](decisions/one-fault-one-page.md) · [The main job, and why it needs a cluster](decisions/main-job.md) · [What research on revisions taught us](decisions/revisions-research.md) · [The size of the source against 0.3.0](measurements/source-size.md) |
 | Taking clicks | [Fair shares for tokens](decisions/fair-tokens.md) · [Sums in generated clients](decisions/sums-in-generated-clients.md) · [The gateway](decisions/gateway.md) · [Packed clicks](decisions/packed-wire.md) · [Small senders](decisions/small-senders.md) · [The beat](decisions/beat.md) · [Several entries in flight](decisions/entries-in-flight.md) · [A shard knows a node's repeat by its ticket](decisions/tickets-for-repeats.md) · [Background work gives way](decisions/2027-01-06-giving-way.md) · [Parsers and binary batches](decisions/parsers.md) · [A leaner gateway, and overload](decisions/2027-01-06-lean-gateway.md) · [Reading files without guessing](decisions/2027-01-06-reading-files.md) · [Tokens](decisions/tokens.md) · [Revocations that last](decisions/2027-01-06-revocation.md) · [Routing a retry to its first copy](decisions/dedupe-routing.md) · [The id index](decisions/id-index.md) · [False duplicates](decisions/2027-01-06-false-duplicates.md) · [Mending for every reader](decisions/2027-01-06-mending.md) · [CSV: named dialects, and one rule for padding](decisions/csv-dialects-and-padding.md) · [No request drops a field in silence](decisions/no-field-is-dropped.md) · [An unknown field is declared](decisions/never-guess-a-field.md) · [Pipelined requests with no token have a budget](decisions/pipelined-requests.md) · [The Kafka sink commits what is confirmed](decisions/the-kafka-sink-commits-what-is-confirmed.md) · [A restore suspends the backup's tokens](decisions/tokens-after-a-restore.md) · [Columns](decisions/2027-01-08-columns.md) · [Admission](decisions/admission.md) · [Loops are locks](decisions/loops-are-locks.md) · [The routing client](decisions/routing-client.md) · [The id table on huge pages](decisions/table-on-huge-pages.md) · [Log shippers, the warehouse and sign-in](decisions/shippers-warehouse-and-sign-in.md) |
 | Counting | [Salting hot ads](decisions/salting.md) · [Watermarks](decisions/watermarks.md) · [Ledger storage](decisions/ledger-storage.md) · [Rounds and borrowing](decisions/ledger-rounds.md) · [Dashboard reads](decisions/dashboard-reads.md) · [A read in one round trip](decisions/witnessed-reads.md) · [Budgets and fair shares](decisions/budgets.md) · [Checking the ledger's own work](decisions/ledger-checks.md) · [One wrong value anywhere](decisions/2027-01-06-wrong-values.md) · [Reviewing the mends](decisions/2027-01-06-review-of-mending.md) · [Verdicts](decisions/verdicts.md) · [Fraud rules](decisions/fraud-rules.md) · [Finding a verdict's click](decisions/2027-01-06-finding-a-click.md) · [Verdicts that take a cluster down](decisions/2027-01-06-bounded-verdicts.md) · [A retraction reports what is left](decisions/a-retraction-reports-what-is-left.md) · [A file looks up its voids in batches](decisions/a-file-looks-up-its-voids.md) · [A search belongs to the void, and not to its request](decisions/void-searches.md) · [Listings of raw clicks stay within their room](decisions/listing-budget.md) · [Replicas are compared by one rule](decisions/comparing-replicas.md) · [Spend is a compacted log in the leader's memory](decisions/spend.md) · [How often the ledger publishes](decisions/publish-interval.md) |
-| Billing | [The export of clicks](decisions/export-of-clicks.md) · [A rule's preview at real size](decisions/previews-at-real-size.md) · [Budgets cap the bill at the seal](decisions/campaign-budgets.md) · [A bug of DuckDB must not stop a seal](decisions/engine-bugs.md) · [`verify` in bounded memory, and the check after a seal](decisions/verify-at-any-size.md) · [The archive](decisions/archive.md) · [Old folders](decisions/2027-01-06-old-folders.md) · [A shard at five years](measurements/2027-01-06-aged.md) · [One copy of the rows](decisions/one-copy.md) · [The recount](decisions/recount.md) · [Recounting as the files land](decisions/recount-as-files-land.md) · [Sealing](decisions/sealing.md) · [Checking the archive](decisions/2027-01-06-checked-archive.md) · [The recount's limits](decisions/2027-01-06-recount-limits.md) · [Cheap old voids](decisions/2027-01-06-old-voids.md) · [What the seal vouches for](decisions/2027-01-06-seal-format-2.md) · [Exports](decisions/2027-01-06-exports.md) · [Finding a revision's clicks](decisions/explaining.md) · [The console](decisions/console.md) · [A redraw keeps presses and the focus, and five smaller faults of the console](decisions/console-redraws.md) · [Credits](decisions/credits.md) · [A cheaper seal](decisions/cheaper-seal.md) · [Sums by source](decisions/sums-by-source.md) · [Backfill](decisions/backfill.md) · [A grown cluster recounts side by side](decisions/recounts-side-by-side.md) · [Statements and the journal](decisions/month-end.md) · [Open days, other calendars, and changes after a seal](decisions/open-days-and-later-changes.md) |
+| Billing | [The export of clicks](decisions/export-of-clicks.md) · [A rule's preview at real size](decisions/previews-at-real-size.md) · [Budgets cap the bill at the seal](decisions/campaign-budgets.md) · [A bug of DuckDB must not stop a seal](decisions/engine-bugs.md) · [`verify` in bounded memory, and the check after a seal](decisions/verify-at-any-size.md) · [The archive](decisions/archive.md) · [Old folders](decisions/2027-01-06-old-folders.md) · [A shard at five years](measurements/2027-01-06-aged.md) · [One copy of the rows](decisions/one-copy.md) · [The recount](decisions/recount.md) · [Recounting as the files land](decisions/recount-as-files-land.md) · [Sealing](decisions/sealing.md) · [Checking the archive](decisions/2027-01-06-checked-archive.md) · [The recount's limits](decisions/2027-01-06-recount-limits.md) · [Cheap old voids](decisions/2027-01-06-old-voids.md) · [What the seal vouches for](decisions/2027-01-06-seal-format-2.md) · [Exports](decisions/2027-01-06-exports.md) · [Finding a revision's clicks](decisions/explaining.md) · [The console](decisions/console.md) · [A redraw keeps presses and the focus, and five smaller faults of the console](decisions/console-redraws.md) · [Credits](decisions/credits.md) · [A cheaper seal](decisions/cheaper-seal.md) · [Sums by source](decisions/sums-by-source.md) · [Backfill](decisions/backfill.md) · [A backfill at real size](decisions/backfill-at-real-size.md) · [Reading files on all cores](decisions/reading-files-on-all-cores.md) · [A grown cluster recounts side by side](decisions/recounts-side-by-side.md) · [Statements and the journal](decisions/month-end.md) · [Open days, other calendars, and changes after a seal](decisions/open-days-and-later-changes.md) |
 | Staying up | [Routes round a bad link](decisions/routes-round-a-bad-link.md) · [A Raft core of our own](decisions/consensus.md) · [The replication library that it replaced](decisions/replication-library.md) · [A log of our own](decisions/raft-log.md) · [Disk identity](decisions/disk-identity.md) · [Cluster time](decisions/2027-01-06-cluster-time.md) · [The leap after a full stop](decisions/2027-01-10-leap-after-a-full-stop.md) · [Changing the nodes](decisions/membership.md) · [Backup](decisions/backup.md) · [A backup as one moment](decisions/2027-01-06-backup-moment.md) · [A nightly backup after five years](decisions/2027-01-06-old-backups.md) · [Retention](decisions/retention.md) · [Scrubbing and moving five years of files](decisions/2027-01-06-scrubbing.md) · [Sharing a cold folder](decisions/2027-01-06-cold-folder.md) · [Following the deployment guide](decisions/deployment.md) · [A node without /tmp](decisions/2027-01-06-native-libraries.md) · [Preventing forks](decisions/preventing-forks.md) · [Rows of a lost history are set aside, and an operator sends them again](decisions/set-aside.md) · [Founding is a command that the admin folder remembers](decisions/founding-is-a-command.md) · [A replica's life is a state machine](decisions/replica-life.md) · [One owner for a replica's files](decisions/file-set.md) · [Backups read their old files, and a restore goes on without one](decisions/scrubbing-backups.md) · [Recycled logs](decisions/recycled-logs.md) · [Slow nodes](decisions/slow-nodes.md) · [Distance, and where leads go](decisions/distance.md) · [Backups in a bucket](decisions/backups-in-a-bucket.md) · [Old days in two buckets](decisions/offloading.md) · [A longer beat and packed threads did not cure the cost of a light load](decisions/one-beat-and-packed-threads.md) · [Reads that took seconds beside a slow node](decisions/reads-under-way.md) · [A slow or dead machine: each target and its figure](measurements/slow-and-dead-machines-targets.md) · [The rate of copies follows what is free](decisions/rate-of-copies.md) · [Restarts, replacements and a day's ids](measurements/restarts-and-replacements.md) |
 | Changing | [The layout](decisions/2027-01-06-layout.md) · [Named formats](decisions/2027-01-06-named-formats.md) · [Logged rolls](decisions/2027-01-06-logged-rolls.md) · [Upgrades without a stop](decisions/2027-01-06-rolling-upgrades.md) · [Format version 1 is read, and never served](decisions/format-1-is-only-read.md) · [So are versions 2 and 3](decisions/old-formats-need-a-stop.md) · [The map of shards is data](decisions/shard-map.md) · [The hand-over](decisions/hand-over.md) · [Growing in one plan](decisions/growing-in-one-plan.md) · [Where a hand-over's pause went](decisions/a-shorter-pause.md) · [Growing to thirty machines, against its targets](measurements/growing-to-thirty.md) · [A node's state apart from its configuration, and containers](decisions/containers.md) · [Tokens that expire, and certificates that change while nodes serve](decisions/expiry-and-renewal.md) |
 | Checking | [The check over three regions](measurements/2027-01-10-check-over-three-regions.md) · [The check of budgets and the quick recount](measurements/2027-01-10-check-of-budgets-and-the-quick-recount.md) · [A second reading of the tests of regions](measurements/2027-01-10-second-reading-of-the-regions-tests.md) · [The check of saved tables, tickets and leaps](measurements/2027-01-10-check-of-tables-tickets-and-leaps.md) · [A second reading of the new defaults](measurements/2027-01-10-second-reading-of-the-new-defaults.md) · [Tests that a newcomer can run](decisions/2027-01-10-tests-for-a-newcomer.md) · [The promises, checked after the fork rules](measurements/checks-after-the-fork-rules.md) · [The simulation](decisions/simulation.md) · [Checking the Raft core](decisions/2027-01-06-consensus-checks.md) · [Mutation testing](measurements/2027-01-06-mutation-testing.md) · [The fault tests](decisions/fault-tests.md) · [The load generator and the client](decisions/load-generator.md) · [CI in ten minutes](decisions/parallel-ci.md) · [Duties and hand-overs](measurements/checks-of-duties-and-hand-overs.md) · [Slow nodes and routing](measurements/2027-01-08-slow-nodes-and-routing.md) · [Faults on one machine](measurements/2027-01-09-faults-on-one-machine.md) · [The checks of release 0.3.0](measurements/2027-01-08-checks-of-the-release.md) · [The check of every promise for release 0.4.0](measurements/2027-01-09-check-of-every-promise.md) · [0.4.0 opens what earlier releases stored, and its README works as written](measurements/2027-01-09-stored-data-and-first-steps.md) · [Power loss on separate machines](measurements/power-loss.md) · [The check of every promise, repeated](measurements/2027-01-09-check-repeated.md) · [Cheaper simulation and unit tests](decisions/cheaper-simulation.md) · [CI on a slow machine](decisions/ci-on-a-slow-machine.md) |

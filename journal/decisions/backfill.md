@@ -73,4 +73,4 @@ That left open whether the product stalls, so both were repeated on a quiet mach
 | 2 million rows among 2 million backfilled ones, beside 250,000/s, rows/s | | 634,000, 723,000, 719,000 |
 | The ordinary p99 in the 20 s that hold those 3 s, ms | | 48, 37, 48 |
 
-So the target is met at this size. A real outage has a thousand times the history.
+So the target is met at this size. A real outage has a thousand times the history. There the filters did not fit, and [maps on disk](backfill-at-real-size.md) replaced them.
