@@ -76,3 +76,28 @@ CPU of the node's query threads, which also make the statements and digests, ove
 ## A day of 500 million
 
 `verify` passed 499.9 million attempts in its default memory, 4 GiB on 32 cores, in 121 s and 5.0 µs an attempt. That is one run, of `experiments/large-days/day.sh`. The load took 168 s, the seal 102 and the export 154.
+
+## The hash chain was quadratic
+
+Each stretch of 400,000 entries read all of its shard's entries twice, since the files are in order of key and not of publish. A real shard has 87 million, so 217 stretches:
+at even 30 ns a row that is 13 µs an entry, more than all the rest. The days that had been timed were too small to show it.
+
+One sort for each shard ran out of a thread's 128 MiB at 28 million rows. But the files hold each publish's entries in the order that was hashed, and each publish starts from a listed hash.
+So `ChainCheck` reads them once with a digest open for every publish, and sorts nothing. Files in another order are now refused. The fixtures of every release still verify.
+
+## What stands in the way of 2 µs
+
+CPU seconds by statement before that change, for 12.5 million attempts on four cores of an overloaded machine. All took 92 s, and afterwards 60 to 89.
+
+| step | s |
+|---|---|
+| Lines: summing, comparing, the invoices and their root | 19 |
+| Finding repeats in two days' ids, and gathering their rows | 9 + 8 |
+| Judging | 10 |
+| The hash chain | 9 |
+| Digests of the rows | 9 |
+| Totals, sums by source, the files' borders and shapes | 9 |
+| Outside statements: the start, compilers, hashes of files, opening databases | 14 |
+
+No step has over a fifth. The quick recount's notes could replace about 30 s, but they need the nodes' indexes in place of carried rows, and `verify` would still be far above 2 µs. So it stays with the SQL alone.
+`export --clicks` shares the search for repeats, and took 3.7 µs in the command there, against a goal of 3. Why 32 cores cost more than four is still not profiled.
