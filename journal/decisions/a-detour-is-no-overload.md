@@ -76,10 +76,10 @@ with idle cores, since the generator also carries the packets. No route moved in
 The run after the change does show the uneven leads. One node had 1.97 of its two cores in use and the others 1.2 to 1.5, and a fifth of the limits were in overload. That fits [the estimate](distance.md#the-top-rate)
 of 80% for five click shards on four near nodes. Four or eight shards divide evenly.
 
-**But that is not the limit on five machines.** Offered 1.2 million, they confirmed 0.8 with five shards and with four, with 2.8 of 4 cores busy and 168,000 packets a second in the tunnels. Four shards did lower the p99
-at 250,000 a second, from 71, 75 and 133 ms to 54, 58 and 117. What bounds the rate there was not found.
+[Five machines](../measurements/three-regions.md) agree, in one run each. Offered 1.2 million, they confirmed 0.86 with no delays. Over three regions they kept **85% of that with five shards, and 95% with four.**
+Four shards also lowered the p99 at 250,000 a second, from 71, 75 and 133 ms to 54, 58 and 117.
 
-In both runs **the far region's clients were starved,** to under 50,000 a second against 250,000 to 590,000. [A model](../experiments/detours/windows.py) of six windows before one node shows the same, and why: a near sender
+In both runs **the far region's clients were starved,** to under 50,000 a second against 250,000 to 590,000. With no delays that machine got only 118,000, so much of this is a slow generator. But [a model](../experiments/detours/windows.py) of six windows before one node shows the same, and why: a near sender
 refills the room that its answer frees before a far one's request can arrive. Of 400 requests a second, each sender 64 ms away gets about 5. Growth by at least a request a round trip hardly helps. Refusing at random from
 three quarters of the limit on gives it about 15, and both together about 25, of a fair 67. None was built, since none is a cure, and their cost in rate could not be timed. A share for each sender at the node would be one.
 
