@@ -75,6 +75,34 @@ class RecentDaysFirstTest {
     }
 
     @Test
+    void theLeadDoesNotComeHomeBeforeTheOldFiles() {
+        Story story = new Story(1, 3, DAYS);
+        story.scheduler.runFor(30_000);
+        Node home = story.world.group(CLICKS).leaders().getFirst().node();
+        story.emptyDisk(home.id());
+        story.await(home::ready);
+
+        story.scheduler.runFor(40_000);
+        assertThat(story.replica(home).believesItLeads()).isFalse();
+
+        story.awaitOldFiles();
+        story.await(() -> story.replica(home).believesItLeads());
+    }
+
+    @Test
+    void verdictsThatMayWaitForABackfillComeFirst() {
+        Story story = new Story(1, 3, 2);
+        story.writers.sendVerdicts(List.of(story.voidOf(0)));
+        story.await(story.writers::allAnswered);
+        story.pass(DAYS);
+        Node node = story.emptyDisk(3);
+        story.await(node::ready);
+
+        assertThat(story.replica(node).disk().isWhole()).isFalse();
+        assertThat(story.replica(node).disk().files().list()).anyMatch(name -> name.startsWith("verdicts-click"));
+    }
+
+    @Test
     void aRestartDoesNotWaitForThemEither() {
         Story story = new Story(1, 3, DAYS);
         Node node = story.emptyDisk(3);
@@ -334,6 +362,10 @@ class RecentDaysFirstTest {
             writers = schedule.writers();
             inspector = new Inspector(world);
             trimLogsEarly(world);
+            pass(days);
+        }
+
+        void pass(int days) {
             for (int day = 0; day < days; day++) {
                 firstClicks.add(click("day " + day));
                 for (int more = 1; more < 8; more++) {

@@ -110,6 +110,7 @@ class AgedTest {
         new LocalDisk(node.directory()).delete("data");
 
         start();
+        clickledger("status --wait --dir", cluster.directory()).succeeded();
 
         for (String shard : List.of("click-0", "control-0")) {
             List<String> sound = new LocalDisk(cluster.node(1).dataDir()).list(shard + "/files");
