@@ -20,7 +20,7 @@ Eight runs of the real size took the same reads as eight small ones. Cached figu
 With runs of the real size, the index took 5.1 bytes an id, or 6% of the runs. Building it from nothing took 91 ns an id.
 
 `aged.sh` gave one real node 18 million clicks and voided them all, which makes two large runs. It repeated 200,000 of the voids three times, twice after a kill that left four index files missing, cut, swapped or zeroed. All were answered `duplicate`, and the total was exact.
-No real cluster has been aged to 52 runs.
+Both times that it ran, the node logged only the swapped file, where smaller runs logged the cut and the zeroed one too; we did not find why. No real cluster has been aged to 52 runs.
 
 ## Options
 

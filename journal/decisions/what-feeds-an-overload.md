@@ -96,8 +96,9 @@ Twice the overloading sender was killed, and a new one began at once at 80% of t
 - **After it,** a new sender at 1.57 million had a p99 of 434 ms in its first 5 s, while it compiled, and then 26, 34, 86 and 25. It was exact. That is 80% of the 1.96, but only half of the best top rate.
 - The top rate itself swings between 0.9 and 3.9 from one 2 s to the next, with all cores busy. A recount that works ahead was probably running by then.
 
-**The idle minute is not traced.** No kind of thread was busy enough to be the bound, so something waits: a lead that has moved, the archive, room for segments, or a limit that has shrunk with the rate. Three busy cores at a twentieth of the rate never idled.
-With `TRACE=FILE`, the script now notes each shard's bounds, and where the threads stand once cores are idle.
+**In the idle minute, clicks come in bursts.** A second run, on a later build, confirmed 1.39 of a top of 2.77 over 110 s, and fell to 0.9 on four or five cores. With `TRACE=FILE` it sampled the nodes every 11 s.
+In five samples of ten they held no click at all, and in two others 157,000 and 182,000. No shard refused anything itself, at most two segments waited for the archive, and the outboxes were empty. In two dumps of the threads, the network loops slept.
+So nothing in the shards is the bound: the nodes refuse part of each burst, and then wait for the next. **Why the sender bunches is not found.** Its 47,000 refused requests may return together, or its own pauses may gather them. Three busy cores at a twentieth of the rate never idled.
 
 **The count of refusals says nothing.** It was 8,000 to 27,000 requests a second in good steps and bad. A full buffer of 47,000 requests that each wait about 5 s gives that many, whatever the nodes do.
 
