@@ -57,6 +57,7 @@ final class ParquetRows implements RowSource, AutoCloseable {
             database.execute("SET preserve_insertion_order = true");
             chooseColumns(namesIn(file));
             count = database.number("SELECT count(*) FROM " + table);
+            ParquetDamage.refuse(file);
         } catch (EngineException e) {
             database.close();
             throw new IOException("it is not valid Parquet: " + e.getMessage(), e);

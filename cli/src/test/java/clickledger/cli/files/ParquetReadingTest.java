@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +145,33 @@ class ParquetReadingTest {
         Arrays.fill(whole, whole.length / 2, whole.length * 3 / 4, (byte) 0xFF);
         assertThat(run("import", Files.write(file, whole))).isOne();
         assertThat(err.toString()).contains("it can't be read past row");
+    }
+
+    /** PyArrow wrote it, uncompressed and with page checksums, which DuckDB neither writes nor checks. */
+    @Test
+    void aPageThatFailsItsChecksumRefusesTheWholeFile() throws IOException {
+        byte[] sound = IOUtils.resourceToByteArray("/clickledger/cli/files/checksums.parquet");
+        Path file = Files.write(folder.resolve("clicks.parquet"), sound);
+        assertThat(run("import", file)).as(err.toString()).isZero();
+        assertThat(out.toString()).hasLineCount(4).contains("7531");
+
+        out.getBuffer().setLength(0);
+        String damaged = new String(sound, StandardCharsets.ISO_8859_1).replace("7531", "7533");
+        assertThat(run("import", Files.writeString(file, damaged, StandardCharsets.ISO_8859_1)))
+                .isOne();
+        assertThat(err.toString()).contains("a page of its column 'cost_micros' fails its checksum");
+        assertThat(out).hasToString("");
+    }
+
+    @Test
+    void joinedFilesAreRefusedThoughTheLastFooterFitsTheFirstRows() throws IOException {
+        byte[] first = Files.readAllBytes(write("FROM " + ROW));
+        byte[] second = Files.readAllBytes(write("SELECT * REPLACE ('c2' AS click_id) FROM " + ROW));
+
+        assertThat(run("import", Files.write(folder.resolve("both.parquet"), ArrayUtils.addAll(first, second))))
+                .isOne();
+        assertThat(err.toString()).contains("it is several Parquet files joined");
+        assertThat(out).hasToString("");
     }
 
     @Test
