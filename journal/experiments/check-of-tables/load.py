@@ -25,6 +25,7 @@ p.add_argument('--ids', type=int, help='draw all click ids from so many, which t
 p.add_argument('--verify', type=int, default=2, help='how many periods to export and verify at the end')
 p.add_argument('--old', help="an older release's launcher. The cluster begins on it, and is rolled forward, back, and forward for good")
 p.add_argument('--spoil', default='keep,keep,stale,node,node,shard,shard,stripe,cut,flip,zeros,spliced,longer,gone', help='what the fault `tables` does to each saved file')
+p.add_argument('--caches', default='ids-table', help='which files the fault `tables` spoils; or histories-index')
 p.add_argument('--regions', help='such as aabbc: a zone for each node, with round trips of 10, 60 and 70 ms')
 p.add_argument('--java', action='store_true', help='the Java client also sends and reads, as node 0')
 p.add_argument('--long', type=float, default=1, help='a factor on the length of light faults')
@@ -511,7 +512,7 @@ stripes = collections.defaultdict(list)
 def collector(R):
     """Keeps versions of the saved tables' files, of all nodes and shards."""
     stop.wait(1)
-    for path in glob.glob(f'{C.dir}/node-*/data/*/files/ids-table-*.cache'):
+    for path in glob.glob(f'{C.dir}/node-*/data/*/files/{A.caches}-*.cache'):
         with contextlib.suppress(OSError):
             data = open(path, 'rb').read()
             if data not in stripes[path]:
@@ -521,7 +522,8 @@ def collector(R):
 def spoil_tables(R, i):
     for folder in glob.glob(f'{C.dir}/node-{i}/data/click-*/files'):
         shard = folder.split('/')[-2]
-        for name in {os.path.basename(path) for path in list(stripes)}:
+        names = sorted({os.path.basename(path) for path in list(stripes)})
+        for name in {*R.sample(names, min(len(names), 256 if A.caches == 'ids-table' else 40)), *glob.glob(f'{A.caches}-*.cache', root_dir=folder)}:
             path = f'{folder}/{name}'
             versions = lambda wanted: [v for other, vs in list(stripes.items()) if wanted(other.split('/')[-3] == shard, other.endswith(name)) for v in vs[-3:]] or [b'']
             own = open(path, 'rb').read() if os.path.exists(path) else b'x'
