@@ -616,3 +616,4 @@ One page for each bug: how it showed, its cause, the fix or what was tried, and 
 - [A resend dropped a confirmed void if an older miss was repeated (open for a lost miss that is repeated before the resend)](2027-01-10-repeated-miss-drops-a-lost-void.md)
 - [`void` voided a row whose `status` was `retracted`](2027-01-10-status-column-voids.md)
 - [The console misled a new user in eleven places](2027-01-10-console-misleads-a-new-user.md)
+- [A void missed a click in flight that the leader had taken for a duplicate](2027-01-10-void-believes-a-claim-in-flight.md)

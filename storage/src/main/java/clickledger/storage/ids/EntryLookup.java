@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,17 +122,37 @@ final class EntryLookup implements IdIndex.Lookup {
         }
         // A duplicate that is ahead keeps a stored click within the horizon.
         long repeatedMs = stampMs;
+        int start = firstRow;
         for (UnstoredEntry earlier : ahead) {
+            start -= earlier.rows();
             int found = earlier.placeOf(idHash, id, 0);
             if (found != RowTable.NO_ROW) {
-                KnownClick click = earlier.clickAt(found);
-                if (click != null) {
-                    return click;
+                OptionalInt claim = earlier.claimAt(found);
+                if (claim.isEmpty()
+                        || claim.getAsInt() >= start
+                        || !mayRepeat(id, earlier.stampMs(), claim.getAsInt())) {
+                    return earlier.clickAt(found);
                 }
                 repeatedMs = earlier.stampMs();
             }
         }
         return finder.clickOf(idHash, id, repeatedMs, filed);
+    }
+
+    /** Whether {@link LoggedRepeats} will believe that an attempt in flight repeats that row of an earlier entry. */
+    private boolean mayRepeat(byte[] id, long attemptStampMs, int row) {
+        SegmentBuffer open = segments.open();
+        if (row < 0) {
+            return row >= segments.firstLive() - open.number();
+        }
+        int start = firstRow;
+        for (UnstoredEntry earlier : ahead) {
+            start -= earlier.rows();
+            if (row >= start) {
+                return earlier.isValidAttemptOf(row - start, id);
+            }
+        }
+        return open.isValidAttemptOf(row, id) && finder.isOpenRowWithinHorizon(row, attemptStampMs);
     }
 
     /** The id's latest valid attempt in the entry. */

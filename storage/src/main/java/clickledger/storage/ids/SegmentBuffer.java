@@ -174,6 +174,10 @@ final class SegmentBuffer {
         return RowMarks.isValidAttempt(marks[row]);
     }
 
+    boolean isValidAttemptOf(int row, byte[] id) {
+        return isValidAttempt(row) && RowTable.isSameId(id, 0, bytes.array(), offsets[row]);
+    }
+
     boolean haveOneId(int attempt, int other) {
         return RowTable.isSameId(bytes.array(), offsets[attempt], bytes.array(), offsets[other]);
     }

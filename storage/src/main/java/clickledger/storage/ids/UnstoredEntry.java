@@ -5,13 +5,12 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.model.AttemptRows;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalInt;
 
 /** The ids of a log entry that is in flight, for the lookups of the entries that follow it. */
 final class UnstoredEntry implements IdIndex.Unstored {
-    private static final int EARLIER = -1;
-
     private final IdHash hash;
     private final AttemptRows attempts;
     private final int rows;
@@ -21,8 +20,13 @@ final class UnstoredEntry implements IdIndex.Unstored {
     /** By place, each id's latest valid attempt. */
     private final RowTable latest;
 
-    /** For each valid attempt, the place of its click, or {@link #EARLIER}. */
-    private final int[] clicks;
+    private final BitSet valid = new BitSet();
+
+    /** For each valid attempt, the place of the first one here that it repeats, or else its own. */
+    private final int[] firsts;
+
+    /** By place, each duplicate's previous attempt, as in {@link Repeats#previous}. */
+    private final Int2IntOpenHashMap claims = new Int2IntOpenHashMap();
 
     private final BlockIndex blocks = new BlockIndex();
 
@@ -35,21 +39,18 @@ final class UnstoredEntry implements IdIndex.Unstored {
         rows = count + verdicts;
         offsets = probe.ids.offsets();
         latest = new RowTable(2 * count);
-        clicks = new int[count];
+        firsts = new int[count];
         blocks.add(attempts, 0, 0);
 
-        BitSet duplicates = new BitSet(count);
-        for (int place : repeats.duplicates()) {
-            if (place >= 0 && place < count) {
-                duplicates.set(place);
-            }
+        for (int claim = 0; claim < Math.min(repeats.duplicates().length, repeats.previous().length); claim++) {
+            claims.putIfAbsent(repeats.duplicates()[claim], repeats.previous()[claim]);
         }
         for (int place = 0; place < count; place++) {
             long idHash = probe.ids.hashes()[place];
             if (RowMarks.isValidAttempt(RowMarks.ofAttempt(idHash, probe.eventTimesMs[place], false, stampMs))) {
                 int previous = latest.put(idHash, place, attempts.array(), offsets);
-                int repeated = previous == RowTable.NO_ROW ? EARLIER : clicks[previous];
-                clicks[place] = duplicates.get(place) ? repeated : place;
+                firsts[place] = previous != RowTable.NO_ROW && claims.containsKey(place) ? firsts[previous] : place;
+                valid.set(place);
             }
         }
     }
@@ -74,11 +75,17 @@ final class UnstoredEntry implements IdIndex.Unstored {
         return latest.get(idHash, id, idOffset, attempts.array(), offsets);
     }
 
-    /** The click of the valid attempt at that place, or null if it came before this entry. */
-    @Nullable
+    boolean isValidAttemptOf(int place, byte[] id) {
+        return valid.get(place) && RowTable.isSameId(id, 0, attempts.array(), offsets[place]);
+    }
+
+    /** What the valid attempt at that place is said to repeat from before this entry, as in {@link Repeats#previous}. Nobody has checked it yet. */
+    OptionalInt claimAt(int place) {
+        return claims.containsKey(firsts[place]) ? OptionalInt.of(claims.get(firsts[place])) : OptionalInt.empty();
+    }
+
+    /** The click of the valid attempt at that place, if it repeats nothing from before this entry. */
     KnownClick clickAt(int place) {
-        return clicks[place] == EARLIER
-                ? null
-                : KnownClick.of(blocks.view().moveTo(clicks[place], attempts.again()), stampMs);
+        return KnownClick.of(blocks.view().moveTo(firsts[place], attempts.again()), stampMs);
     }
 }
