@@ -8,6 +8,8 @@ import clickledger.cluster.backup.BackupFolder;
 import clickledger.cluster.backup.Restore;
 import clickledger.cluster.blob.BlobStore;
 import clickledger.cluster.machine.SimulatedDisk;
+import clickledger.cluster.members.Roster;
+import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.offload.Offloader;
 import clickledger.core.backup.Gap;
 import clickledger.core.clicks.archive.ArchiveNames;
@@ -18,7 +20,10 @@ import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.TokenRequests;
+import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
+import clickledger.simulation.world.Layout;
+import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Node;
 import clickledger.testkit.KnownIssue;
 import java.io.FileNotFoundException;
@@ -516,6 +521,59 @@ class OffloadSimulationTest {
         assertThatThrownBy(() -> cluster.piece(lost.shard(), 1, lost.file(), 0))
                 .isInstanceOf(IOException.class)
                 .isNotInstanceOf(FileNotFoundException.class);
+    }
+
+    @Test
+    void aFileThatOnlyAFormerVoterHasIsNotGivenUp() throws IOException {
+        OffloadScript run = new OffloadScript(0, Setup.small(4, false, 40).in(Layout.oneSite(4)));
+        for (Node node : run.world.nodes()) {
+            node.setLogKeep("8k");
+            node.kill();
+            node.start();
+        }
+        run.age(10);
+        ShardId clicks = ShardId.click(0);
+        Group group = run.world.group(clicks);
+        run.inspector.ask(clicks, new SaveCheckpoint());
+        run.world.scheduler().runFor(5000);
+        List<Node> before = group.members().stream().map(Member::node).toList();
+        Node away = before.getFirst();
+        String path = away.dataDisk().paths(clicks + "/files/attempts-.*").getFirst();
+        away.kill();
+        for (Node node : run.world.nodes()) {
+            if (!before.contains(node)) {
+                node.expectDiskErrors();
+                node.dataDisk().hangAt(path);
+            }
+        }
+        run.inspector.ask(ShardId.CONTROL, new RosterChange.Assign(away.id(), Roster.Duty.DRAINED));
+        run.world.scheduler().runFor(90_000);
+        for (Node node : before.subList(1, 3)) {
+            node.mount(node.newDisk(), node.configDisk());
+            node.expectDiskErrors();
+            node.dataDisk().hangAt(path);
+            node.start();
+            run.world.scheduler().runFor(20_000);
+        }
+        run.world.nodes().forEach(node -> node.dataDisk().hangAt(null));
+        assertThat(run.world.nodes())
+                .filteredOn(node -> node.dataDisk().exists(path))
+                .map(Node::id)
+                .containsExactly(away.id());
+
+        Offloader offloader = run.newOffloader();
+        for (int step = 0; step < 10; step++) {
+            run.advance(offloader);
+        }
+        run.world.scheduler().runFor(20_000);
+        away.start();
+        run.world.scheduler().runFor(60_000);
+        run.offloadAll();
+
+        assertThat(run.heldTwice(clicks, path.substring(path.lastIndexOf('/') + 1)))
+                .isPresent();
+        assertThat(run.state().scrub().lost()).isEmpty();
+        assertThat(group.on(away.id()).disk().checkpoint()).isNull();
     }
 
     @Test

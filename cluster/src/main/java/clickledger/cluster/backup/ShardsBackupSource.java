@@ -44,6 +44,11 @@ public abstract class ShardsBackupSource implements BackupSource {
         return repeated(() -> shards.callLeader(ShardId.CONTROL, request, TIMEOUT_MS));
     }
 
+    /** Whether that node's replica serves, and has copied its old files. */
+    public boolean hasOldFiles(ShardId shard, int node) {
+        return nodes(shard).contains(node) && !shards.lacksOldFiles(node, shard);
+    }
+
     protected List<ShardId> clickShards() {
         return shards.heardMap().orElseGet(spec::initialMap).clickShards();
     }

@@ -1,6 +1,6 @@
 package clickledger.cluster.offload;
 
-import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.backup.ShardsBackupSource;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.core.clicks.archive.ArchiveState;
@@ -40,7 +40,7 @@ public final class Offloader {
         <R> R ask(Request<R> request);
     }
 
-    private final BackupSource cluster;
+    private final ShardsBackupSource cluster;
     private final Control control;
     private final OffloadStores stores;
     private final long hotMs;
@@ -57,7 +57,7 @@ public final class Offloader {
 
     /** The {@code nonce} is a random number. */
     public Offloader(
-            BackupSource cluster,
+            ShardsBackupSource cluster,
             Control control,
             OffloadStores stores,
             Duration hot,

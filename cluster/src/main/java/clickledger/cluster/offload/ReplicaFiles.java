@@ -1,6 +1,7 @@
 package clickledger.cluster.offload;
 
 import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.backup.ShardsBackupSource;
 import clickledger.cluster.files.offload.OffloadStore;
 import clickledger.cluster.files.offload.OffloadStores;
 import clickledger.cluster.files.offload.Receipt;
@@ -31,7 +32,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The replicas' old files as the {@link Offloader} reaches them, from any node. Its calls block. */
-record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
+record ReplicaFiles(ShardsBackupSource cluster, OffloadStores stores) {
     /** The newest in reach. */
     Checkpoint checkpoint(ShardId shard) throws IOException {
         return cluster.nodes(shard).stream()
@@ -122,10 +123,13 @@ record ReplicaFiles(BackupSource cluster, OffloadStores stores) {
         return new Offloaded.LostFile(shard, listed).entriesFor(lost);
     }
 
-    /** No replica repairs an offloaded file, and no backup takes it. So every voter must need it, and say that it has no sound copy. */
+    /**
+     * No replica repairs an offloaded file, and no backup takes it. So every voter must need it, and say that it has no sound copy. While
+     * they all have yet to copy their old files, a former voter may have it.
+     */
     private Offloaded.LostFile requireLost(ShardId shard, FileRef file, FileRef listed) throws IOException {
         List<Integer> voters = cluster.voters(shard);
-        if (voters.isEmpty()
+        if (voters.stream().noneMatch(node -> cluster.hasOldFiles(shard, node))
                 || !voters.stream()
                         .allMatch(node -> lacks(shard, file, node)
                                 && cluster.checkpoint(shard, node)

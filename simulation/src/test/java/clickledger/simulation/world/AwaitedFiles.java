@@ -75,10 +75,11 @@ public final class AwaitedFiles {
                 .forEach(named -> excuses.add(new Excuse(member, named)));
     }
 
-    /** For an old file, which a replica gives up at once if every other voter lacks it. */
+    /** For an old file, which a replica gives up at once if every other voter lacks it. Only a fault may have brought that about. */
     boolean excuseIfNobodyHas(Member member, FileRef file) {
-        boolean isLost = world.group(member.shard()).members().stream()
-                .noneMatch(voter -> voter.disk().has(file));
+        boolean isLost = world.nodes().stream().anyMatch(Node::mayHoldDamage)
+                && world.group(member.shard()).members().stream()
+                        .noneMatch(voter -> voter.disk().has(file));
         if (isLost) {
             excuses.add(new Excuse(member, file));
         }

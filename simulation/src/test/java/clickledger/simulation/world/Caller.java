@@ -67,6 +67,11 @@ final class Caller implements Shards {
                 .toList();
     }
 
+    @Override
+    public boolean lacksOldFiles(int node, ShardId shard) {
+        return world.group(shard).on(node).disk().lacksOldFiles();
+    }
+
     /** As a node's router does. */
     @SuppressWarnings("unchecked") // It is the same write.
     private <R> Request<R> ticketed(Request<R> request) {
