@@ -30,6 +30,7 @@ p.add_argument('--regions', help='such as aabbc: a zone for each node, with roun
 p.add_argument('--java', action='store_true', help='the Java client also sends and reads, as node 0')
 p.add_argument('--long', type=float, default=1, help='a factor on the length of light faults')
 p.add_argument('--one-back', action='store_true', help='with --old: only one node goes back')
+p.add_argument('--story', help='FILE:NAME, a function that takes the place of the heavy faults. The load ends with it')
 A = p.parse_args()
 settings = {'segment.rows': 3000, 'log.keep': '1m', **dict(s.split('=') for s in A.set)}
 if A.real:
@@ -686,6 +687,8 @@ def archive(seals):
 
 WRITERS = 8
 F = {}
+if A.story:
+    exec(compile(open(file := A.story.split(':')[0]).read(), file, 'exec'))
 try:
     jobs = ([light, heavy, collector, repeater] + [writer] * WRITERS + [judge, backfiller, accountant, dashboards, explainer, finance] * 2 + [dashboards, feed, lambda R: feed(R, 1), analyst, tokens]
             + [lambda R, k=k: spend(R, k) for k in range(3)] + [lambda R, i=i: watcher(R, i) for i in C.ids] + [ticker] * (not A.real))
@@ -693,8 +696,8 @@ try:
     threads = [threading.Thread(target=loop, args=(job, k), daemon=True) for k, job in enumerate(jobs)]
     t0 = time.time()
     [t.start() for t in threads]
-    time.sleep(A.seconds)
-    if A.old:
+    stop.wait(A.seconds)
+    if A.old and not A.story:
         wait(lambda: time.time() > F.get('finished', 1e99) + 25, 900)
     stop.set()
     [t.join() for t in threads]
@@ -748,6 +751,8 @@ try:
         F['verify'] = [(d.args[1], d.returncode, (d.stdout + d.stderr)[-600:]) for d in done]
     wait(lambda: not problems(C, 1), 30, 1)
     F['health'], F['set-aside'] = C.get('/v1/health'), C.get('/v1/set-aside')
+    if A.story:
+        epilogue()
 except Exception:
     traceback.print_exc()
 finally:
