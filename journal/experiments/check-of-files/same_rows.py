@@ -2,13 +2,14 @@
 """Gives rough files to `import`, to its `--dry-run` and to an older release's `import`, and compares the stored rows and the bad ones.
 
   python3 same_rows.py RELEASE_0.4.1/clickledger [FILES]
+Footers such as `Total` are left out, since 0.5.0 refuses them on purpose.
 """
 import collections, gzip, os, random, re, sys
 sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + '/../check-of-tables')
 from lib import *
 
 OLD, NOW, failed = sys.argv[1], ms('2027-03-29T20:00:00Z'), 0
-ODD = {'click_id': ['', 'NULL', "'NULL", '1.8E+17', '123.0', '{id}', 'Total', "b'x'", ' pad ', '\u00a0nb', 'é', 'x' * 129, 'x' * 128, '=1+1', "'=2", 'a b', '%7Bgclid%7D', '#REF!', 'undefined', '\ufeffbom', 'a\x1fb', '(3 rows)', 'n/a', '00123', '-5', '1e5'],
+ODD = {'click_id': ['', 'NULL', "'NULL", '1.8E+17', '123.0', '{id}', "b'x'", ' pad ', '\u00a0nb', 'é', 'x' * 129, 'x' * 128, '=1+1', "'=2", 'a b', '%7Bgclid%7D', '#REF!', 'undefined', '\ufeffbom', 'a\x1fb', 'n/a', '00123', '-5', '1e5'],
        'advertiser_id': ['', '1.0', '+1', '01', ' 1', '١', '1e0', '-1', '9223372036854775808', '1\u2003'],
        'cost_micros': ['', '250.000', '1.250.000', '1 250', '-0', '-5', '(5)', '5-', '1e3', '1000000000001', '9' * 19, '9' * 30, '007', '5.0', '5.5', 'NULL', '0x10', '+7'],
        'event_time': ['', str(NOW // 1000), str(NOW - 5), str(NOW) + '000', f'{NOW - 9}.0', iso(NOW - 2 * DAY), iso(NOW + HOUR)] + ['2027-03-29' + rest for rest in (

@@ -58,8 +58,8 @@ def roll(i):
     C.kill(i); C.release[i] = CLI; C.start(i); C.ready()
 
 
-def run(launcher, *args, amid=None, after=1.5, pipe=None):
-    """`amid` runs beside the command. A `pipe` is written in uneven pieces, which end within lines."""
+def run(launcher, *args, amid=None, pipe=None):
+    """`amid` begins with the command's first output, such as its progress. A `pipe` is written in uneven pieces, which end within lines."""
     def write(to, data=None):
         data, at = open(pipe, 'rb').read(), 0
         while at < len(data):
@@ -67,9 +67,14 @@ def run(launcher, *args, amid=None, after=1.5, pipe=None):
             to.write(data[at:at + size]); to.flush(); at += size
             time.sleep(0.15)
         to.close()
+
+    def disturb():
+        wait(lambda: process.poll() is not None or os.fstat(out.fileno()).st_size + os.fstat(err.fileno()).st_size, 60, 0.01)
+        say(args[0], 'is under way' if process.poll() is None else 'had ended')
+        amid()
     with tempfile.TemporaryFile() as out, tempfile.TemporaryFile() as err:
         process = subprocess.Popen([launcher, *map(str, args), '--dir', C.dir], stdin=subprocess.PIPE, stdout=out, stderr=err)
-        threads = [threading.Thread(target=write, args=(process.stdin,))] * bool(pipe) + [threading.Timer(after, amid)] * bool(amid)
+        threads = [threading.Thread(target=write, args=(process.stdin,))] * bool(pipe) + [threading.Thread(target=disturb)] * bool(amid)
         [t.start() for t in threads]
         process.wait(300)
         [t.join() for t in threads]
@@ -90,7 +95,7 @@ def send(*args, **how):
 def read_all(launcher, name, amid=None):
     """What the readers give, each as a sorted list. A command that fails is run again, as its manual says."""
     def until_done(*args):
-        code, out, err = run(launcher, *args, amid=amid, after=R.uniform(0.7, 1.6))
+        code, out, err = run(launcher, *args, amid=amid)
         if code:
             say('  again after', args[0], code, err)
             code, out, err = run(launcher, *args)
@@ -111,13 +116,14 @@ with Cluster(3, NOW, {'segment.rows': 2000}, release=OLD or CLI) as C:
     send('import', make('a.csv', 60_000, 0), amid=None if OLD else lambda: fault('kill'))
     send('import', '-', pipe=make('b.json', 40_000, 0), amid=lambda: roll(1) if OLD else fault('pause'))
     old = make('c.parquet', 50_000, 30 * HOUR)
-    preview = send('backfill', old, '--name', 'c', amid=lambda: roll(2) if OLD else fault('kill'), after=2.5)
+    preview = send('backfill', old, '--name', 'c', amid=lambda: roll(2) if OLD else fault('kill'))
     new = [row for row in first.values() if row[0].startswith('c.')]
     expect('the preview', f'{len(new):,} new' in preview and f'{sum(row[4] for row in new) // 10 ** 6:,}' in preview, preview)
-    send('backfill', old, '--name', 'c', '--apply', amid=lambda: roll(3) if OLD else fault('pause'), after=2.5)
+    send('backfill', old, '--name', 'c', '--apply', amid=lambda: roll(3) if OLD else fault('pause'))
     send('backfill', '-', '--name', 'd', '--apply', pipe=make('d.csv', 40_000, 10 * HOUR), amid=lambda: fault('kill'))
-    again = send('backfill', C.tmp + '/a.csv', old, '--name', 'e', '--apply', amid=lambda: fault('kill'), after=2)
+    again = send('backfill', C.tmp + '/a.csv', old, '--name', 'e', '--apply', amid=lambda: fault('kill'))
     expect('repeats are duplicates', ' 0 accepted' in again, again)
+    say(len(glob.glob(C.dir + '/node-*/data/*/files/*.map')), 'files of maps')
     voided = R.sample(sorted(first), 3000)
     pq.write_table(pa.table({'click_id': voided, 'event_time': pa.array([first[i][3] for i in voided], pa.timestamp('ms', 'UTC'))}), C.tmp + '/v.parquet')
     send('void', C.tmp + '/v.parquet', '--reason', 'test')
@@ -142,5 +148,5 @@ with Cluster(3, NOW, {'segment.rows': 2000}, release=OLD or CLI) as C:
     expect('journal.csv is the same everywhere', all(C.get('/v1/periods/2027-03-29/journal.csv', parse=False, nodes=[i]) == journal for i in C.ids))
     done = C.cli('verify', C.tmp + '/killed') if not OLD else subprocess.run([CLI, 'verify', C.tmp + '/killed'], capture_output=True, text=True)
     expect('verify', not done.returncode, done.stdout + done.stderr)
-    say('maps', len(glob.glob(C.dir + '/node-*/data/*/files/*.map')), 'errors', [line[:200] for i in C.ids for line in C.log(i).splitlines() if 'ERROR' in line][:8])
+    say('errors', [line[:200] for i in C.ids for line in C.log(i).splitlines() if 'ERROR' in line][:8])
 sys.exit(bool(failed))
