@@ -31,7 +31,7 @@ final class Fingerprint {
             "Raft.timer",
             "Following.leader",
             "Follower.silentTicks",
-            "Output.syncedWrites");
+            "MemberOutput.syncedWrites");
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
