@@ -7,7 +7,7 @@ A line has: confirmed/offered; CPU an attempt; cores; p50/p99; bytes an attempt 
 With knobs.patch, "knobs=5:1,10:1" sets a beat and a factor of the quiet rate in turn, for 5 s each, and prints cores without the compilers/rate/p99.
 DATA names the folder for the data, AGENT the file libasyncProfiler.so, JVM the nodes' further options, and STACKS a file for the samples.
 """
-import glob, json, os, random, re, shutil, subprocess, sys, tempfile, time
+import glob, json, os, random, re, shutil, signal, subprocess, sys, tempfile, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 label, *phases = sys.argv[1:]
@@ -92,6 +92,7 @@ def bench(place, millions, warm, seconds, *more):
         subprocess.run([HERE + "/stages.py", env("STACKS", folder + "/all"), f"{us}e3", env("METHODS", "0")])
 
 
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(label + " stopped"))
 try:
     jvm = [f"-Dknob={folder}/knob"] + env("JVM", "").split() + ["-XX:+UnlockDiagnosticVMOptions", "-XX:+DebugNonSafepoints"] * any("profile" in p for p in phases)
     place = ["--keep"] * (len(phases) > 1) + ["--cores", env("CORES", "0-9"), "--port", env("PORT", "7400"), "--tmp", folder, *["--jvm=" + s for s in jvm], *env("PLACE", "").split()]
