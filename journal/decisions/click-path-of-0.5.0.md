@@ -4,9 +4,9 @@
 
 | target | result | what stands in the way |
 |---|---|---|
-| Above ClickHouse, saturated | 3.5 million/s against 5.3 to 5.4, before the changes below. **Not timed after them** | CPU. By the next row, ten cores would take 4.3 to 4.9 million |
+| Above ClickHouse, saturated | [2.97, 4.06 and 3.57 million/s](#the-finished-code) against 5.40 and 5.39 | CPU: two of those runs had over nine of ten cores busy. The third had six, and was not traced |
 | 1.5 µs an attempt | 2.32, 2.03, 2.32, without the recount | [The stages](#the-stages): work on each row behind the log is 1,200 to 1,500 ns, in nine stages of which none has over 250 |
-| 4 million/s within a p99 of 50 ms | At 3.5 million the p50 is 31 to 39 and the p99 84 to 205 | 7.1 to 8.4 of ten cores are busy there. The runs include the sender's cold start |
+| 4 million/s within a p99 of 50 ms | Missed even at 2.5 million, with a warm sender: 65, 57, 168. At 3.5 million, 117, 124, 103 | 6.6 to 8.7 of ten cores are busy at those rates, and the p50 is 22 to 45 |
 | JSON, 2.8 million/s within 50 ms | At 2.4 million the p99 was 215, 38 and 602 before the changes, and 0.4.1's 262, 32 and 205 | 3.1 to 3.3 µs, so 2.8 million need nine cores. The compilers had a quarter of that |
 | 130 bytes sent, 160 written | 168 to 201; 220 to 251 | The archive's two copies are 64 of those sent and 96 of those written. [Writing once](write-each-click-once.md) meets both, and lost for other reasons |
 | 1.5 cores at 250,000/s | 1.43, 1.28, 1.73 | That leaves out the compilers, about 0.4 core at that age, and the recount |
@@ -116,11 +116,62 @@ One run each, side by side on eight cores, with the data in memory: the Java cli
 | `--viral 0 --skew 0` | 5.38 | 22% | 15 / 28 |
 | `--ids long` | 6.28 | 16% | 1,503 / 1,729; it confirmed 919,000 a second |
 
-Long ids fell behind with two cores idle. We did not trace whether the nodes or the generator's four cores were the cause.
+Long ids fell behind with two cores idle. [Later runs](#long-ids) point to the generator's one sending thread.
+
+## The finished code
+
+Two more sittings, at 17b48c47, each on a new machine. The disk was synced before each run on it, and then wrote a probe at 1.2 to 1.9 GB/s. Every run with a result was exact.
+
+**On a contended host,** which kept the cores waiting for 72 to 438 s in each round of 150, `knobs.sh top` alternated with ClickHouse at 5.8 million a second. ClickHouse passed its limit of 70 s all three times, so these compare with nothing.
+
+| offered 5.5 million/s, 24 + 10 s | runs |
+|---|---|
+| Million/s | 1.98, 2.20, 3.03 |
+| µs, and the compilers' share | 4.15, 4.16, 2.96; 15%, 33%, 14% |
+| Bytes sent; written | 177, 192, 162; 221, 256, 208 |
+
+**On a quiet host,** [`steps.py`](../experiments/click-path/steps.py) sent rising rates from one generator with four threads, for 5 s each after a warm-up of 13 s. So the nodes were young, and the top rate is of a short window.
+
+| Java client, offered million/s | confirmed | p50 / p99, ms | cores |
+|---|---|---|---|
+| 2.5 | All | 23 / 65, 22 / 57, 31 / 168 | 8.1, 6.6, 7.9 |
+| 3 | All | 30 / 82, 26 / 64, 36 / 95 | 8.1, 6.7, 7.9 |
+| 3.5 | All | 44 / 117, 44 / 124, 45 / 103 | 8.7, 7.1, 7.9 |
+| 5 | **2.97, 4.06, 3.57** | Behind | 9.3, 9.7, 6.1 |
+| ClickHouse at 5.4, after the first two: 8 + 9 s | **5.40, 5.39** | 213 / 360, 205 / 381 | 10.0, 10.0 |
+
+We had reckoned 4.3 to 4.9 million from the CPU at 3.5. That was wrong: **the top rate shows no gain over 0.4.1's two thirds of ClickHouse,** and the first run confirmed less when it was offered more.
+No thread of the generator was over 61% busy in that step. ClickHouse took all that it was offered, so its top may be higher; it left 540 and 420 parts unmerged.
+The highest rate within 50 ms lies under 2.5 million, and was not found. The sittings had no time left for plain JSON's, or for ClickHouse's third run.
+
+### Around a cut
+
+`steps.py LABEL 0.25 8 41 --seal-after 45s`, on three clusters side by side, with eight cores each, one disk and the same cut. It was each cluster's first cut, of a day of about 8 million attempts.
+
+| build | each second's p99, ms: the five before the cut | the ten after it | sealed after, s |
+|---|---|---|---|
+| 0.5.0 | 21, 24, 22, 21, 19 | **99**, 28, 20, 21, 30, 36, **160**, 47, 23, **51** | 6.9 |
+| 0.5.0 | 22, 25, 21, 17, 17 | **117**, 16, 22, 20, 30, 24, 32, 24, 28, 32 | 7.1 |
+| 0.4.1 | 15, 15, 13, 14, 13 | 13, **109**, 15, 15, 17, **84**, 18, 18, 15, 32 | 13.2 |
+
+**The target of 50 ms is missed,** for one second at the cut, and in one run again at the seal. 0.4.1 did about the same, and the cause was not traced. One second long before the cut had 116 too.
+From the tenth second the script started three more clusters on the same cores, and all p99s rose to between 0.7 and 1.3 s, within 0.4.1's seal. Those three passed their time limit with no result.
+
+### Long ids
+
+Two clusters of eight cores ran side by side at 1 million a second, each with eight more for its generator and its data in memory. It was the first machine, in a quiet minute. One run each, of 20 + 8 s.
+
+| sending threads | the busiest of them | confirmed, million/s | the nodes' cores | p50 / p99, s |
+|---|---|---|---|---|
+| One, the default at that rate | 92% | 1.06, catching up | 7.7 | 1.6 / 3.3 |
+| `--threads 3` | 40% | 0.99 | 7.7 | 2.0 / 5.1 |
+
+**Both are near their limits.** One sending thread makes about 1.1 million long ids a second, however many cores it has, which probably explains the earlier run's idle cores. So give `--threads` with long ids.
+But with three threads the nodes filled their cores, at 7.8 µs an attempt, and stayed behind. We did not profile them, and changed nothing.
 
 ## What went wrong
 
-- **The second sitting lost its saturated phase** to the script's own time limit, in all three runs. `knobs.sh top` repeats it.
+- **The second sitting lost its saturated phase** to the script's own time limit, in all three runs. [Two more](#the-finished-code) repeated it, and lost runs to their limits too.
 - ClickHouse was offered 5.8 million there, on a disk on which those runs had left their data. One run passed its limit, and two confirmed 4.04 and 4.63 million. We quote the better sitting.
 - Its phase of JSON at 2.4 million had a second of warm-up, and so timed the generator's start: 2.62, 2.64 and 2.67 million a second, with a p99 of 438, 485 and 689 ms.
 - On four busy cores, a beat of 10 ms showed no gain at 100,000 a second. Commits there were probably slower than either beat.
