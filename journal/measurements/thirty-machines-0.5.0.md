@@ -55,11 +55,28 @@ Two shards a node should halve that step, and showed no gain. But these runs wer
 | 12.5 | 30 | 90 | 3,685 | 1.3% |
 | 12.5 | 60 | 96 | 4,567 | 1.8% |
 
+Later, at 9874f4dc, twelve generators had 55 s to warm up, and the cluster had lost a machine. It confirmed 12.2 of 12.5 million a second, with a p50 of 54 ms and a p99 of 7 s at the median sender.
+The median server had 1.3 cores idle, and the worst lost 2.2 to its host. **So the target of 100 ms at that rate is missed by far.** With one shard a node, the cluster keeps up only if its slowest machine can, and at 12.5 million one that has two leads can't.
+
 ## Small senders
 
 | senders | p50 | p99 | a server's cores; packets sent a second |
 |---|---|---|---|
 | 1,500 of 80 clicks/s, by the Java client's batching | 32 ms | 117 ms | 0.9; 7,400 |
+| 3,000, from twelve generators, at 9874f4dc | 44 | 244 | 1.1; 12,800 |
 | 240,000/s as plain HTTP, in requests of 100 | 55 | 146 | 0.7; 5,300 |
 
-A bare round trip's p99 was 25 ms. A first try at 240,000 single clicks a second saturated the eight generators, whose backlog spoiled the two runs after it. Those are left out.
+**The target of 75 ms for 3,000 is missed.** A bare round trip's p99 was 39 ms in that run and 25 in the others, and a click needs two. The hosts took 0.6 core from the median server, and one generator fell seconds behind.
+A first try at 240,000 single clicks a second saturated the eight generators, whose backlog spoiled the two runs after it. Those are left out.
+
+## A machine that stays away
+
+At 9874f4dc, with `heal.after=30s`, one node was killed for good at 4 million attempts a second, 75 s after the load began. So it held only about a gigabyte.
+
+| from the kill | |
+|---|---|
+| 34 s | Its three click replicas and two ledger replicas began to move, to three nodes of its zone |
+| 38 s | Every shard had three serving replicas again, with no operator |
+
+Over the 110 s around that, the median sender's p99 was **100 ms,** against a target of 200, and the worst sender's 244. In one sender's 5 s around the copy it was 104 to 174 ms.
+The gateways refused 20,169 of 440 million attempts. `status` told of refusals only once, 40 s after the copy.

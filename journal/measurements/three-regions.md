@@ -53,3 +53,18 @@ By the code, `ItemLimit` takes the longer answers for a queue, and leads and the
 0.4.1 confirmed 825,000, 982,000 and 1,080,000, and the new build 949,000 and 799,000, with 2.4 to 2.7 cores busy and up to 200,000 packets a second in the tunnels.
 In one such run of the new build, five routes went round healthy links, for up to half a minute. **So a loss against 0.4.1 is not ruled out.**
 With no delays the same machines took at least 1.24 and 1.19 million a second (0.4.1: 1.18 twice), so the target of 90% is missed.
+
+## Half an hour, across a cut
+
+At cb5c8d94, on slower machines, the Java client sent 125,000 a second for 30 minutes. Their disks can't hold twice that. No click of the generators was refused, and the totals were exact.
+
+| figure | a | b | c |
+|---|---|---|---|
+| p50 / p99 over the whole time, ms | 28 / 57 | 30 / 59 | 88 / 121 |
+| p99 of the 5 s with the cut | 100 | 101 | 154 |
+
+- **One node was avoided twice,** for 36 s in all, when it answered in up to 123 and 99 ms and its peers in 20. The target is none. We can't say whether its host stalled it.
+- No route left a healthy link.
+- The day of 136 million attempts was sealed with no adjustment. **Some seconds after the cut, counts stood still for 8.4 s,** and 16 of the probes' 108,000 reads failed at some time of the run. Neither was traced.
+
+[A detour is no overload](../decisions/a-detour-is-no-overload.md#on-five-machines-again) has these machines' faults and top rates.
