@@ -27,7 +27,7 @@ A file that nobody could repair used to be met again by the next pass, seconds l
 saved with the pass's place and retried on their own. Without that, a restart would have silenced the alert.
 
 A file that may not be opened is copied again, since a rename over it needs no right to read it. It doesn't stop the replica, as other
-damage may: a start could only [fetch it](../bugs/2027-01-07-part-that-may-not-be-opened.md) too.
+damage may: a start could only [fetch it](../bugs/replicas/2027-01-07-part-that-may-not-be-opened.md) too.
 
 ## Measured
 

@@ -23,14 +23,14 @@ All rules are ways to learn the least F:
 |---|---|
 | Waits on `retry` | It is past T, so T of a minute ago stands for it |
 | Is sending | A crowd of new clicks: a hundredth of all, and at least five, within 30 minutes. Repeats show nothing |
-| Waits for one shard, or sends to other nodes | Nothing. [F stays where it was last seen](../bugs/2027-01-10-pull-passes-a-waiting-backlog.md) |
+| Waits for one shard, or sends to other nodes | Nothing. [F stays where it was last seen](../bugs/voids/2027-01-10-pull-passes-a-waiting-backlog.md) |
 | Has yet to begin its replay after a restore | Nothing. F is the snapshot's time until the operator says otherwise |
 
 ## What can't both hold
 
 **1 and 3.** A live click needs T within 5 minutes of the present. So while any sender is over 17.5 h behind, no T suits both, and how long that lasts is up to that sender.
 We delay. The stated time is 15 minutes, plus a minute for each step, plus what the slowest backlog needs to get within 17.5 h.
-A steady hundredth of day-old clicks is a backlog that never gains. [It holds the time for a day](../bugs/2027-01-07-old-clicks-hold-the-pull.md), so 1 holds for a sender that gains 30 minutes a day.
+A steady hundredth of day-old clicks is a backlog that never gains. [It holds the time for a day](../bugs/time/2027-01-07-old-clicks-hold-the-pull.md), so 1 holds for a sender that gains 30 minutes a day.
 
 **1 and 2, with no operator.** A sink that resumes at its committed offset sends the outage's backlog, in order, from just after the gap. That looks like a replay that is going well, and following it
 makes the gap too old before anybody has rewound the sink. So with an old snapshot only the operator moves the time, a step for each word. The word names a time, so its repeat moves nothing.

@@ -54,7 +54,7 @@ Each link, loop, disk, client and choice of faults draws from its own stream, wh
 **A wrong guess.** At first each node's `log.keep` had its own stream too. Ten tests of `AbsentFilesTest` failed, and one of `ForkTest` had not ended after 16 minutes. Seed 1 had given all nodes 8 KiB, and now gave two of them 1 GiB, so a replica caught up from the log
 where the tests expected a copy. Other scripted tests would have passed without reaching their case. So a cluster's settings and first disks are still drawn as before, and those tests are unchanged.
 
-The new courses found [one bug](../bugs/2027-01-10-one-computation-counted-as-two.md), and one test that assumed an order. `InheritedFilesTest` put a lost file back, waited until the child shard had it,
+The new courses found [one bug](../bugs/replicas/2027-01-10-one-computation-counted-as-two.md), and one test that assumed an order. `InheritedFilesTest` put a lost file back, waited until the child shard had it,
 and had the parent audited 5 s later. But a replica asks for a lost file every 10 s. The test now demands that each of the parent's has it within 11 s, and then audits as before.
 
 `WrongDecisionTest` then failed after an unrelated change, since none of three seeds told of a mend for one planted fault. In those seeds the plant had made nothing wrong: its four strikes met rejected rows, or claimed

@@ -5,7 +5,7 @@ Superseded by [An unknown field is declared](never-guess-a-field.md) for the nam
 ## The problem
 
 A click has `"cost_micros": 250000`, `"currency_code": "EUR"` and no `currency`, and the cluster bills in USD. One sender means 0.25 EUR, and has misnamed the field. Another has converted the cost,
-and keeps the bid's currency beside it. The bytes are the same. 0.4.0's manual says that unknown fields are ignored, so the second follows it. [The first is billed wrongly](../bugs/2027-01-10-currency-code-billed-as-own.md).
+and keeps the bid's currency beside it. The bytes are the same. 0.4.0's manual says that unknown fields are ignored, so the second follows it. [The first is billed wrongly](../bugs/replicas/2027-01-10-currency-code-billed-as-own.md).
 
 | option | the first sender | the second |
 |---|---|---|

@@ -49,6 +49,6 @@ Only a separate program can tell, and the recount is that program. It shares no 
 | exception | unavoidable? | now |
 |---|---|---|
 | An error of the only replica that serves | No | Fixed |
-| A leader's wrong lookup | No: followers could look too. [One attempt](../bugs/2027-01-07-believed-leader.md) failed, since it made replay depend on archive files | A known issue |
+| A leader's wrong lookup | No: followers could look too. [One attempt](../bugs/replicas/2027-01-07-believed-leader.md) failed, since it made replay depend on archive files | A known issue |
 | A leader's wrong sum of a batch | No: followers could sum too | A known issue |
 | A total below zero from a shared error | No, though the figure would still be wrong. One attempt failed | A known issue |

@@ -23,7 +23,7 @@ A folder has a file lock. A bucket has none, and a deposed leader may go on at a
 one schedule of 24 ended with a snapshot that lacked three files.
 
 Rule 2 assumes that a file which a later checkpoint lacks never returns. A replica whose merge trails the others' by several snapshots breaks that, but does harm only
-if a second backup prunes at that very moment. So since format 4 [no name is used twice](../bugs/2027-01-09-a8-late-delete-spoils-a-snapshot.md).
+if a second backup prunes at that very moment. So since format 4 [no name is used twice](../bugs/backups/2027-01-09-a8-late-delete-spoils-a-snapshot.md).
 
 ## Who knows the last snapshot's age
 

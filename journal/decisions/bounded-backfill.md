@@ -1,7 +1,7 @@
 # Bounding a backfill's work
 
 In 0.4.0 every replica searched the history for a duplicate's click while it applied the entry, once a row, and kept all the id's attempts in a list.
-One row could [end most nodes after every restart](../bugs/2027-01-09-k94-one-backfilled-row-ends-nodes.md).
+One row could [end most nodes after every restart](../bugs/voids/2027-01-09-k94-one-backfilled-row-ends-nodes.md).
 
 None of the alternatives was built or timed.
 
@@ -33,7 +33,7 @@ In another run 0.4.0 lost two nodes to that row. All were then started with this
 
 ## What still grows with an id's attempts
 
-- A new leader reads the id again. Its rows are put off meanwhile. At first the other senders' clicks in the same messages were refused too, for 5 to 14 s at 6 million attempts; [that is fixed](../bugs/2027-01-09-stuck-id-search-refuses-others.md).
+- A new leader reads the id again. Its rows are put off meanwhile. At first the other senders' clicks in the same messages were refused too, for 5 to 14 s at 6 million attempts; [that is fixed](../bugs/voids/2027-01-09-stuck-id-search-refuses-others.md).
 - A story at a time that is no click's own reads the id in one piece, and a repeat doesn't share that.
 - A row that is near none of its id's attempts reads the times of all those around it, off the loop.
 - An entry that applies at another position or stamp than its leader expected is looked up by every replica.

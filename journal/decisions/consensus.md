@@ -147,8 +147,8 @@ the order of a stop, and offsets past 2³¹. That is by reading alone.
 Left as they are:
 
 - A file that can never be *opened*, as with wrong permissions, counts as passing trouble. It ends each of the scrubber's passes over its shard
-  with a warning, and a part of a checkpoint keeps its replica from starting. 0.2.0 copied such a file again. ([Since fixed](../bugs/2027-01-07-part-that-may-not-be-opened.md).)
-- `Disk.exists` says no when the system can't tell. ([Since fixed](../bugs/2027-01-07-cold-links-dropped.md).)
+  with a warning, and a part of a checkpoint keeps its replica from starting. 0.2.0 copied such a file again. ([Since fixed](../bugs/replicas/2027-01-07-part-that-may-not-be-opened.md).)
+- `Disk.exists` says no when the system can't tell. ([Since fixed](../bugs/cold-storage/2027-01-07-cold-links-dropped.md).)
 - A connection that dies silently on the data lane alone is left to TCP, as in 0.2.0.
 
 **The tests' changes since 0.2.0** were read for strictness. Five had lost some, and have it back:

@@ -1,6 +1,6 @@
 # A bug of DuckDB must not stop a seal
 
-[One did](../bugs/large-day-never-sealed.md), on every replica alike and for good. That raised three questions.
+[One did](../bugs/seals/large-day-never-sealed.md), on every replica alike and for good. That raised three questions.
 
 ## Could that fault give a wrong result in silence?
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Each fault in a file had got a mechanism of its own. A start, the scrubber and the scan for missing files each kept a list of bad files. The scrubber and the scan had to
-tell each other what they had fetched, and the status merged three lists. [One bug](../bugs/2027-01-07-census-lists-a-fetched-file.md) was just such a list going stale.
+tell each other what they had fetched, and the status merged three lists. [One bug](../bugs/replicas/2027-01-07-census-lists-a-fetched-file.md) was just such a list going stale.
 Over half of the 788 lines that decided how a replica starts were about finding files. Replicas that only store, and files in a bucket, would each have added another list.
 
 ## What was built
@@ -43,7 +43,7 @@ So a repair may still fetch a wrong replica's file whose CRC-32C happens to matc
 
 ## A copy that did without an unwritten file
 
-A copy gave a file up once every voter lacked it, though one had only [not written it yet](../bugs/2027-01-08-copy-does-without-an-unwritten-file.md). Now a running voter counts as
+A copy gave a file up once every voter lacked it, though one had only [not written it yet](../bugs/replicas/2027-01-08-copy-does-without-an-unwritten-file.md). Now a running voter counts as
 having lost a file only if its stored checkpoint needs that file, or has reached the one being copied. Otherwise the copy waits, for ten minutes at most. A voter
 that doesn't run still counts, or two replicas that both copy would wait for each other.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Blank founders agreed among themselves. So if all were set up again from the folders that `init` wrote, as a provisioning tool does, they founded an empty cluster with the same id.
-`SecondFoundingTest` showed it accepting clicks that the real one had confirmed. [It stopped](../bugs/2027-01-07-second-founding.md) only when a survivor reached it.
+`SecondFoundingTest` showed it accepting clicks that the real one had confirmed. [It stopped](../bugs/lost-history/2027-01-07-second-founding.md) only when a survivor reached it.
 
 ## The options
 

@@ -42,7 +42,7 @@ whole burst is voided, and a late click that tips it over sends the rule back fo
 | **16 million hash buckets, then exactly within the crowded ones** | 32 MB, and the crowded bursts | 13 to 14 s for a preview |
 
 I had expected bursts to be far fewer than clicks. With a thousand sources nearly every click is a burst of its own. The buckets keep
-false alarms rare while the limit is well above clicks ÷ 16 million: about 30 for a one-tenth day. Beyond that, it [counts in slices](../bugs/2027-01-08-limit-rule-fails-on-harmless-clicks.md).
+false alarms rare while the limit is well above clicks ÷ 16 million: about 30 for a one-tenth day. Beyond that, it [counts in slices](../bugs/voids/2027-01-08-limit-rule-fails-on-harmless-clicks.md).
 
 ## Measured
 

@@ -70,4 +70,4 @@ suggested 0.25. So three shards would fill their threads near 30 million/s. They
 
 ## What it uncovered
 
-A recorded run from 3 to 12 nodes, with a kill, a lost disk, a partition, a pause and a day's cut, broke one check: on the manual clock, two rows behind a fence were stamped 1 ms ahead of the cluster's time. [That is mended](../bugs/hand-over-edges.md).
+A recorded run from 3 to 12 nodes, with a kill, a lost disk, a partition, a pause and a day's cut, broke one check: on the manual clock, two rows behind a fence were stamped 1 ms ahead of the cluster's time. [That is mended](../bugs/membership/hand-over-edges.md).

@@ -22,7 +22,7 @@ the tokens followed their cursors to all shards, live clicks came in requests of
 | One queue of listings for a node's shards | A new shared part. The shards' turns already bound the number of reads |
 | **Charge 2 KB a row, end a page at its room, and size a shard's step by the heap** | Chosen. A page could be short before, so no client changes, and no message does |
 
-A shard's step is an eighth of the heap, divided by the node's click replicas and their six turns. [Rules](../bugs/2027-01-08-searches-outgrew-the-heap.md) do without such shrinking steps, since they scan whole days.
+A shard's step is an eighth of the heap, divided by the node's click replicas and their six turns. [Rules](../bugs/voids/2027-01-08-searches-outgrew-the-heap.md) do without such shrinking steps, since they scan whole days.
 
 ## Results
 

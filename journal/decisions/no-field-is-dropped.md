@@ -39,7 +39,7 @@ the scanner now reports the names itself, and learns no layout from such an item
 
 ## Files
 
-`void` and `credits send` dropped unknown columns before the API could judge them, so [a charge became a credit](../bugs/2027-01-09-k104-charge-entered-as-credit.md).
+`void` and `credits send` dropped unknown columns before the API could judge them, so [a charge became a credit](../bugs/clients/2027-01-09-k104-charge-entered-as-credit.md).
 
 | option | result |
 |---|---|
@@ -49,7 +49,7 @@ the scanner now reports the names itself, and learns no layout from such an item
 
 ## Values
 
-The list of names [failed again](../bugs/2027-01-09-charge-marked-otherwise.md), with ten names for a direction.
+The list of names [failed again](../bugs/replicas/2027-01-09-charge-marked-otherwise.md), with ten names for a direction.
 
 | option | result |
 |---|---|

@@ -40,7 +40,7 @@ These were weighed by estimate. Only the chosen ones were built.
 | One store for backups and old days? | No | It saves an upload. But a backup's prefix is pruned and belongs to one cluster, while old days must outlive both |
 | What is cached? | Pieces of 1 MiB, each with its hash, and whole files only for DuckDB | A run can have 800 MB, of which a count reads a few pages. Ranges checked by the files' own CRCs could not tell which bucket had lied |
 | Which runs go? | Those that no merge can take | With all old ones, a merge could wait for a bucket, and the fact would be a list. The price: a small cluster's ledger stays on its nodes for long |
-| How is a bucket known? | By its address and the id in its mark | An id alone is copied with the bucket, so half a copy would pass for whole. A mark with no id [failed](../bugs/2027-01-09-offloading-under-faults.md) |
+| How is a bucket known? | By its address and the id in its mark | An id alone is copied with the bucket, so half a copy would pass for whole. A mark with no id [failed](../bugs/cold-storage/2027-01-09-offloading-under-faults.md) |
 | How old? | 64 sealed days | With 190, no seal would ever read a bucket, but the nodes' disks would be three times as large |
 
 ## What the tests found

@@ -1,6 +1,6 @@
 # A void costs the same at any age
 
-**The problem.** Applying a verdict reads its id's history, and nearly every id has none. To learn that, each replica asked [every run of 62 days](../bugs/2027-01-10-voids-cost-more-with-age.md), on its loop.
+**The problem.** Applying a verdict reads its id's history, and nearly every id has none. To learn that, each replica asked [every run of 62 days](../bugs/replicas/2027-01-10-voids-cost-more-with-age.md), on its loop.
 With 15% of 2 billion clicks a day voided, one of five shards has 52 large runs after a week and 460 after two months, and takes 8,000 voids a second.
 
 **The result.** The leader asks an index, off the loop, in at most four reads. It logs what it found, so applying a new id's void reads no large run on any replica.

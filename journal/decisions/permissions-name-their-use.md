@@ -2,8 +2,8 @@
 
 ## The problem
 
-Four things in 0.4.0 overrode a safety rule by being there: a [boot mark](../bugs/2027-01-09-k90-earlier-host-proved-an-old-copy.md), [`lost-disks-are-gone`](../bugs/2027-01-09-k91-consent-outlived-its-loss.md),
-a [word of trust](../bugs/2027-01-09-k92-late-word-vouched-for-another-disk.md) and the [notes of seen tokens](../bugs/2027-01-09-k93-notes-revived-revoked-tokens.md). Each was true once, and acted when it no longer was.
+Four things in 0.4.0 overrode a safety rule by being there: a [boot mark](../bugs/lost-history/2027-01-09-k90-earlier-host-proved-an-old-copy.md), [`lost-disks-are-gone`](../bugs/lost-history/2027-01-09-k91-consent-outlived-its-loss.md),
+a [word of trust](../bugs/lost-history/2027-01-09-k92-late-word-vouched-for-another-disk.md) and the [notes of seen tokens](../bugs/access/2027-01-09-k93-notes-revived-revoked-tokens.md). Each was true once, and acted when it no longer was.
 
 ## The model
 
@@ -27,7 +27,7 @@ The model assumes that a mark has ended before a node returns to the very disk t
 | | Doubt at every start | The only way to close the gap of 5 minutes. But with one node of three away, any crash of a process would stop the cluster until an operator came |
 | | End the marks at a clean stop | A planned restart would wait, and a move after a kill would still pass |
 | | **Name the run, and end 5 minutes after the process** | Chosen. It goes by the machine's uptime, since wall clocks are set |
-| | **Also have a majority without the node hold a mark of its run** | Chosen. It needs no clock, and closes the gap unless the move needed a word. [Two runs](../bugs/2027-01-09-k90-earlier-host-proved-an-old-copy.md) show that no rule without a wait closes that |
+| | **Also have a majority without the node hold a mark of its run** | Chosen. It needs no clock, and closes the gap unless the move needed a word. [Two runs](../bugs/lost-history/2027-01-09-k90-earlier-host-proved-an-old-copy.md) show that no rule without a wait closes that |
 | | On a new host, wait out the old one's 5 minutes before a word counts | Not built. It would close that too, but only where hosts can be told apart, which clones and containers prevent. And it adds 5 minutes to an outage |
 | Consent | The operator lists the lost incarnations in the file | They are random ids, one for each shard and node. A script would copy whichever are missing, and the runbook would break |
 | | The node writes them into the file | An image brings it back, and 0.4.0 obeys it after going back |
@@ -54,7 +54,7 @@ From reading the list of routes that change something, the checks that a file ex
 | `POST /v1/upgrade/finish` | Nothing, but every node must speak the version when it arrives. To finish a later upgrade, it would have to wait outside the nodes while all of them are upgraded |
 | `POST /v1/backup/hold` | It ends after the seconds that it names |
 | `owner`, `roster.owner` | They name the cluster |
-| `taken-over/` | A receipt names the machine and the content. It [outlived the file](../bugs/2027-01-09-state-dir-again-loses-state.md) that it was for, which is fixed |
+| `taken-over/` | A receipt names the machine and the content. It [outlived the file](../bugs/replicas/2027-01-09-state-dir-again-loses-state.md) that it was for, which is fixed |
 | Deleting `SHARD/outvoted` | The next contradiction writes it again |
 | A missing `seen-tokens` | It lets `admin` diagnose, unless its hash is noted as revoked, and ends when the leader is heard |
 | An empty cold folder, which says that the disk is new | It is used up by the label that the node puts there. One that is hidden under a mount point would count once that disk is unmounted |

@@ -120,4 +120,4 @@ a rename and three syncs. Direct I/O, the zeros ahead and the rule for a torn ta
 `LogCrashTest` runs random ballots, appends, truncations, resets and trims over three starts, and ends them at every step in turn,
 in four ways: a power cut that tears sectors, a kill, a kill with a power cut after the next start, and a full disk.
 `PhysicalLogTest` flips every bit and tries every cut. One limit remains from 0.2.0: a flipped bit in a record that holds a whole
-sector of zeros reads as a torn write, and only the mark shows it. ([Since fixed](../bugs/2027-01-07-lone-bit.md).)
+sector of zeros reads as a torn write, and only the mark shows it. ([Since fixed](../bugs/replicas/2027-01-07-lone-bit.md).)

@@ -46,7 +46,7 @@ Trailers rule out writing an entry's buffer as it is. Direct I/O needed an align
 
 What no format can tell: a disk that loses a sector of the very last sync leaves the same bytes as a power cut during it. The marks show that, as before.
 
-Smaller choices, of which the first two were [a bug](../bugs/2027-01-09-torn-sector-ends-shard.md) and are undone:
+Smaller choices, of which the first two were [a bug](../bugs/replicas/2027-01-09-torn-sector-ends-shard.md) and are undone:
 
 - **The last sector is written again by the next sync.** Beginning a new sector each time would cost an idle log 512 bytes a tick, several times the tick itself.
   The price is that a reader may meet that sector while it changes. So readers check only its generation and place, which stay, and the record's own checksum.

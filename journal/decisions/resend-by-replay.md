@@ -1,6 +1,6 @@
 # A resend replays each id, and stores it only where two replays agree
 
-A resent row gets a new stamp, and the rules of counting go by stamps. Judging row by row was patched twice, and [each patch left new cases](../bugs/2027-01-09-resend-misplaces-voids.md).
+A resent row gets a new stamp, and the rules of counting go by stamps. Judging row by row was patched twice, and [each patch left new cases](../bugs/voids/2027-01-09-resend-misplaces-voids.md).
 A row alone can't tell what it meant: a void may have found its click through a retry, and a retry is never stored again.
 
 | option | why not |
@@ -16,7 +16,7 @@ The node must bring an id's rows together:
 | option | cost |
 |---|---|
 | Hold the whole lost history by id | Memory for every row. Not built |
-| Read it once for each slice of the ids | Time that grows with the square of the rows. Used only for [held ids that outgrow their memory](../bugs/2027-01-10-resend-fills-the-heap.md) |
+| Read it once for each slice of the ids | Time that grows with the square of the rows. Used only for [held ids that outgrow their memory](../bugs/replicas/2027-01-10-resend-fills-the-heap.md) |
 | **Read it backward once, and note in a bit set which rows have a later one with their id** | Two readings, about 2 bytes a row, and the rows of ids that are not complete yet. Under 5% of the rows are held to the end by a shared bit |
 
 ## What it costs

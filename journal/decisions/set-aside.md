@@ -4,8 +4,8 @@
 
 Release 0.3.0 stored again, by itself, whatever a replica dropped. That took 16 files and 1,790 lines, with five triggers.
 
-- It ran after every failover, since a replica can't tell a cut-short write from a lost one. That made wrong bills with no fork at all: [a void stored behind its undo](../bugs/2027-01-07-void-stored-behind-its-undo.md),
-  [a refused revocation](../bugs/2027-01-07-refused-revocation-rescued.md).
+- It ran after every failover, since a replica can't tell a cut-short write from a lost one. That made wrong bills with no fork at all: [a void stored behind its undo](../bugs/voids/2027-01-07-void-stored-behind-its-undo.md),
+  [a refused revocation](../bugs/lost-history/2027-01-07-refused-revocation-rescued.md).
 - It read its own files with a call meant for files that can be made anew. One passing `EIO` deleted the only copy of confirmed clicks in 14 of 20 simulated forks.
   Its comparisons of archives and retired logs passed over read errors too.
 
@@ -33,7 +33,7 @@ That a later write proves an earlier one's commit rests on the proposer having o
 
 ## What was kept, and what was given up
 
-The leader still screens rows that are sent again (`ResentRows`). Sent as plain writes, [a duplicate becomes a second click](../bugs/2027-01-07-fork-bills-a-duplicate.md), and an old click that the shard has looks unbilled.
+The leader still screens rows that are sent again (`ResentRows`). Sent as plain writes, [a duplicate becomes a second click](../bugs/lost-history/2027-01-07-fork-bills-a-duplicate.md), and an old click that the shard has looks unbilled.
 The ordering of such voids against retractions is gone: a void that arrives just behind a missed retraction is what any slow sender can cause.
 
 Revocations and rules' voids are no longer made again. The runbook has the operator do it. Clicks now wait for a person, and can be billed only for 24 h, so the alert pages.

@@ -1,6 +1,6 @@
 # What bounds each log entry and message
 
-**Problem.** A log entry has at most 16 MiB, and a message 128 MiB. [One entry grew with the data](../bugs/2027-01-09-k102-seed-too-large-for-the-log.md), after a step that can't be undone.
+**Problem.** A log entry has at most 16 MiB, and a message 128 MiB. [One entry grew with the data](../bugs/membership/2027-01-09-k102-seed-too-large-for-the-log.md), after a step that can't be undone.
 
 ## How a seed travels
 
@@ -55,4 +55,4 @@ From the shapes in `formats/4.txt` that hold a list or bytes, and the limits in 
 
 The last row is left as it is. A parent's checkpoints hold the seed too, so the fence is refused above 48 MiB, which is about 8,000 segments a day. The largest that was run had 17 MB.
 At about 20,000 segments a day, a replica could no longer copy a checkpoint, growth or not. The cure for both is to list locators in daily parts, as the archive's files are.
-[The design load stays far below both](../bugs/2027-01-09-limits-in-bytes.md).
+[The design load stays far below both](../bugs/replicas/2027-01-09-limits-in-bytes.md).

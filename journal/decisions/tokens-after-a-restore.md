@@ -1,7 +1,7 @@
 # A restore suspends the backup's tokens
 
 **Problem.** A revocation that follows the last snapshot is lost with the cluster, so a restore revived the token. Release 0.3.0 only
-[printed a warning](../bugs/2027-01-07-restore-revives-tokens.md). A leaked operator token is a likely reason for needing a restore at all.
+[printed a warning](../bugs/backups/2027-01-07-restore-revives-tokens.md). A leaked operator token is a likely reason for needing a restore at all.
 
 | option | verdict |
 |---|---|

@@ -10,7 +10,7 @@ the row's own time and advertiser. A stress test, made by a model, found two fau
 | Eighty, one a request | A third of all dashboards stood for over two minutes | Each void read all attempts, at about 1 µs each, in the pool that also publishes, checkpoints and writes the archive. Nothing ended a search whose sender had left |
 | 150 in one request | Only 503 and 429 in 50 tries. Another token got 429 for 54 of 86 requests | The 50 that are `too_many_waiting` store no key, so each repeat searched again and ended after the gateway's 4 s. All tokens shared one backlog |
 
-[The earlier fix](../bugs/2027-01-07-old-voids-never-confirmed.md) judged a search's size by its number of voids, and relied on the first try being stored in the end. Neither holds.
+[The earlier fix](../bugs/voids/2027-01-07-old-voids-never-confirmed.md) judged a search's size by its number of voids, and relied on the first try being stored in the end. Neither holds.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # What feeds an overload: a convoy in the client, and voids that overtake their clicks
 
 **The target is 90% of the top rate when three times that is offered. It was at 47 to 63%, and fell to 18% in [the runs that found the main cause](#the-convoy).** That cause is gone, and so are
-[the second encoding](../bugs/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **It now [holds for 25 s, and misses over two minutes](#since-the-convoy).** The first sections tell what we believed before.
+[the second encoding](../bugs/replicas/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **It now [holds for 25 s, and misses over two minutes](#since-the-convoy).** The first sections tell what we believed before.
 
 ## The curve
 

@@ -15,4 +15,4 @@ All ran on one machine. Models that had not written the code wrote the records' 
 
 - On busier cores both records had writes that took over 5 s, up to 7.9 s in the second. Most were on nodes that were not yet ready, and 16 on a node with no fault. The second checker then got an excuse for nodes that are not ready, which the run above did not need.
 - One upgrade from c03bed4 told of four mended files. The checker had looked for links in the wrong folders, and so deleted the old cold folder too early. With that put right it passed.
-- The scripts of K71's zones and of K72 still exit with 1. The first expects `init` to accept a layout that it now refuses. The second [reads only the first day](../bugs/2027-01-07-machine-put-back.md).
+- The scripts of K71's zones and of K72 still exit with 1. The first expects `init` to accept a layout that it now refuses. The second [reads only the first day](../bugs/lost-history/2027-01-07-machine-put-back.md).

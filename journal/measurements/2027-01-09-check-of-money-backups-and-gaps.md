@@ -4,9 +4,9 @@ A model made it, in 25 minutes, on 42048652. Each cluster had one node.
 
 | what ran | result |
 |---|---|
-| One flipped bit on MinIO's disk, and then `backup --recheck` | [A bug](../bugs/2027-01-09-rotten-object-stops-backups.md) in 2 of 2 runs. The control and 0.4.0 passed |
-| A restore whose calls are refused for 5 s, as for expired keys | [A bug](../bugs/2027-01-09-expired-keys-end-restore.md) in 2 of 2 runs. It held when only GETs were refused |
-| A snapshot of 14 h ago, with its gap replayed in the manual's steps | The gap's click was taken. [A void was lost](../bugs/2027-01-09-step-loses-replayed-void.md) in 2 of 2 runs. The control passed |
+| One flipped bit on MinIO's disk, and then `backup --recheck` | [A bug](../bugs/backups/2027-01-09-rotten-object-stops-backups.md) in 2 of 2 runs. The control and 0.4.0 passed |
+| A restore whose calls are refused for 5 s, as for expired keys | [A bug](../bugs/backups/2027-01-09-expired-keys-end-restore.md) in 2 of 2 runs. It held when only GETs were refused |
+| A snapshot of 14 h ago, with its gap replayed in the manual's steps | The gap's click was taken. [A void was lost](../bugs/voids/2027-01-09-step-loses-replayed-void.md) in 2 of 2 runs. The control passed |
 | `credits send --dry-run` on 69 spellings of a file with a debit of the wrong sign | 52 gave the original's rows. One kept colour codes in a reason. The others left out rows; the three whose errors were read name the cause |
 | `void --dry-run` on 52 spellings of a file with an unmarked row and a `dry_run` row | 49 gave the original's rows. Two had no rows, and one with a separator at each line's end gave none |
 

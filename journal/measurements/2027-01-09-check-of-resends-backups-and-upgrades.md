@@ -6,8 +6,8 @@ An independent check of 0.4.1 at 0594ce58, made by a model in about 40 minutes. 
 
 | find | runs that showed it | control |
 |---|---|---|
-| [A resend bills six kinds of id wrongly, and lists none](../bugs/2027-01-09-resend-misplaces-voids.md) | Two of the script, and two comparisons of 3,000 ids | The same loss without the triggers is billed rightly |
-| [A lost offloaded file holds a backup up for minutes](../bugs/2027-01-09-lost-offloaded-file-holds-a-backup-up.md) | Four, on one, two and three nodes | Before the offloading, the same backup takes its snapshot |
+| [A resend bills six kinds of id wrongly, and lists none](../bugs/voids/2027-01-09-resend-misplaces-voids.md) | Two of the script, and two comparisons of 3,000 ids | The same loss without the triggers is billed rightly |
+| [A lost offloaded file holds a backup up for minutes](../bugs/cold-storage/2027-01-09-lost-offloaded-file-holds-a-backup-up.md) | Four, on one, two and three nodes | Before the offloading, the same backup takes its snapshot |
 
 ## What held
 

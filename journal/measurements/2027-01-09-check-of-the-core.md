@@ -7,10 +7,10 @@ and added a thread that asks for click shards and stops that again at random. It
 
 Each repeated, and had a control that passed.
 
-- [A growth past a lost file stops all sealing](../bugs/2027-01-09-growth-past-lost-file-stops-seals.md). The fix of K127 brought it in.
-- [A retracted rule keeps its voids after lost history](../bugs/2027-01-09-retracted-rule-keeps-its-voids.md).
-- [A revoked admin token comes back if its successor is lost too](../bugs/2027-01-09-lost-successor-revives-admin.md).
-- [A growth that was stopped still adds a shard](../bugs/2027-01-09-stopped-growth-goes-on.md). It showed in the load's own output, since the checker has no rule for it.
+- [A growth past a lost file stops all sealing](../bugs/membership/2027-01-09-growth-past-lost-file-stops-seals.md). The fix of K127 brought it in.
+- [A retracted rule keeps its voids after lost history](../bugs/voids/2027-01-09-retracted-rule-keeps-its-voids.md).
+- [A revoked admin token comes back if its successor is lost too](../bugs/replicas/2027-01-09-lost-successor-revives-admin.md).
+- [A growth that was stopped still adds a shard](../bugs/membership/2027-01-09-stopped-growth-goes-on.md). It showed in the load's own output, since the checker has no rule for it.
 
 The scripts of the first and the last passed once on their fixes, at 64fae70c. With a lost file of attempts, the first still showed.
 

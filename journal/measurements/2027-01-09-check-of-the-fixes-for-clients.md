@@ -4,9 +4,9 @@ A model made it in 45 minutes, on the unchanged programs of 4e8a2ddf. All ran on
 
 ## Finds
 
-1. [After a long stop, the sink's quiet partitions make its busy ones too old](../bugs/2027-01-09-quiet-partitions-age-busy-ones.md).
-2. [Behind a TCP balancer, a busy Java client keeps its connections to a cut-off node](../bugs/2027-01-09-busy-client-keeps-a-cut-off-node.md).
-3. [After a credit's answer is lost, the console shows stale words](../bugs/2027-01-09-console-misleads-after-a-lost-answer.md).
+1. [After a long stop, the sink's quiet partitions make its busy ones too old](../bugs/replicas/2027-01-09-quiet-partitions-age-busy-ones.md).
+2. [Behind a TCP balancer, a busy Java client keeps its connections to a cut-off node](../bugs/clients/2027-01-09-busy-client-keeps-a-cut-off-node.md).
+3. [After a credit's answer is lost, the console shows stale words](../bugs/console/2027-01-09-console-misleads-after-a-lost-answer.md).
 
 ## The sink
 

@@ -7,9 +7,9 @@ Unless a row says otherwise, three nodes lost history in one way: node 3 was awa
 
 | find | runs that showed it | control |
 |---|---|---|
-| [A resend bills a duplicate](../bugs/2027-01-09-resend-bills-a-duplicate.md), or two clicks as one | Two comparisons of counts, and one run of each case up to the invoices | Both hold. 0.4.0 bills no duplicate |
-| [The list asks for a retracted rule](../bugs/2027-01-09-list-asks-for-a-retracted-rule.md) | 2 | Holds |
-| [A reset admin token is no operator](../bugs/2027-01-09-reset-admin-is-no-operator.md) | 2 | Holds |
+| [A resend bills a duplicate](../bugs/replicas/2027-01-09-resend-bills-a-duplicate.md), or two clicks as one | Two comparisons of counts, and one run of each case up to the invoices | Both hold. 0.4.0 bills no duplicate |
+| [The list asks for a retracted rule](../bugs/voids/2027-01-09-list-asks-for-a-retracted-rule.md) | 2 | Holds |
+| [A reset admin token is no operator](../bugs/replicas/2027-01-09-reset-admin-is-no-operator.md) | 2 | Holds |
 
 Each comparison gave 1,511 ids up to four clicks, backfills, voids and retractions, mostly at random, and with far more changed times than real senders have.
 Over 30 h of lost history, 243 ids had another count after the resend, 148 of them a higher one. Over 3 h, with the resend 30 h later, 30 had, all higher.

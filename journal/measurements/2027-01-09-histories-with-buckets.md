@@ -8,8 +8,8 @@ writers stopped until two more snapshots were taken, so that nothing might be lo
 
 Both came from reading, and were then shown on real nodes, twice each, with a control that passed.
 
-- [Each backup asks the bucket for every file of 62 days](../bugs/2027-01-09-backup-asks-for-every-old-file.md).
-- [One lost file stops all offloading](../bugs/2027-01-09-lost-file-stops-offloading.md).
+- [Each backup asks the bucket for every file of 62 days](../bugs/backups/2027-01-09-backup-asks-for-every-old-file.md).
+- [One lost file stops all offloading](../bugs/cold-storage/2027-01-09-lost-file-stops-offloading.md).
 
 ## What ran
 

@@ -9,7 +9,7 @@ No bound or timeout of a fault test was loosened. Three tests had grown weaker, 
 
 | test | change | verdict |
 |---|---|---|
-| `PutBackTest` | Two cases before an upgrade's finish were deleted | **Weaker, restored.** One was what showed that a log needs its *own* voters' word, without which [confirmed clicks were lost](../bugs/2027-01-10-undone-move.md). With that condition cut from `Homecoming`, the two nearest schedules still passed. The new case deletes the passed marks, and then fails 24 of 24 runs |
+| `PutBackTest` | Two cases before an upgrade's finish were deleted | **Weaker, restored.** One was what showed that a log needs its *own* voters' word, without which [confirmed clicks were lost](../bugs/lost-history/2027-01-10-undone-move.md). With that condition cut from `Homecoming`, the two nearest schedules still passed. The new case deletes the passed marks, and then fails 24 of 24 runs |
 | `AttemptRowsTest` | The round trip through varint rows went with their writer | **Weaker, restored.** Their reader stays, and opens old logs |
 | `NodeClockTest` | New expectations after a stop and a restore | They are the new rule. One allowed a lag of 5 minutes where it had allowed none: **restored** |
 | `BacklogTest` | Rewritten without the pull | As strict up to 12 h and under an operator's steps. **Weaker for a `local` cluster:** random senders became three that keep up. That is a true step back from 0.4.1, and a known issue |

@@ -46,4 +46,4 @@ It alternated with the last build of format version 1, three runs each, both pri
 | | CPU, µs | 22.4, 22.1, 25.2 | 28.3, 32.5, 25.3 |
 
 The rows at 250,000 are of a build from before the last fixes, and the host kept the cores waiting in half of those runs. No rate between 1.5 and 3.6 million was tried, so the highest within the limits is not known.
-[The journal](../bugs/2027-01-07-cost-of-the-fixes.md) has other traffic, and runs on a crowded host.
+[The journal](../bugs/replicas/2027-01-07-cost-of-the-fixes.md) has other traffic, and runs on a crowded host.

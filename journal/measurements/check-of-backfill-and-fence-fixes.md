@@ -1,7 +1,7 @@
 # The check of the fixes for backfills and the fence
 
 A model tried for half an hour to break the fixes of K94 to K98, K102 and K103, on real nodes built from 33de51ad and e5edd78f. They shared five busy cores, so times are long.
-It found that [the search for a stuck id refuses other tokens' clicks](../bugs/2027-01-09-stuck-id-search-refuses-others.md).
+It found that [the search for a stuck id refuses other tokens' clicks](../bugs/voids/2027-01-09-stuck-id-search-refuses-others.md).
 
 ## What held
 

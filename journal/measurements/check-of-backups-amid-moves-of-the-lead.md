@@ -1,7 +1,7 @@
 # The check of backups amid moves of the lead, hung starts and full configuration disks
 
 A model that wrote none of 1df96aab, 22a209f8 and 47e1a2b2 tried to break them on ff6f3e49. Three real nodes and MinIO shared three busy cores with other such clusters, at about 40 clicks a second.
-It found [one bug](../bugs/2027-01-10-slow-former-leader-holds-backups-up.md), which delayed backups. No snapshot failed to restore, and no click was lost.
+It found [one bug](../bugs/backups/2027-01-10-slow-former-leader-holds-backups-up.md), which delayed backups. No snapshot failed to restore, and no click was lost.
 
 To *count* a snapshot, it was restored and started, and all clicks were sent again. Each from before its time had to be a `duplicate`, and the ledger had to hold every click once.
 

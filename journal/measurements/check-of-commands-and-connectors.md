@@ -7,9 +7,9 @@ A model that wrote none of the code tried the unchanged programs of 8a872738, on
 Each bills wrongly in plain use. Each showed in two runs of two, and not without its trigger.
 
 1. `void` voided a row whose `status` was `retracted` or `False Positive`, which the API refuses. It reads that column to spot a listing's duplicates, and so never judged its value.
-2. 3f711dc8 knew few spellings of [a time of retraction](../bugs/2027-01-10-time-of-retraction-passes.md). `1803898800.123`, `3/1/2027 11:00` and 14 other spellings or names still voided the click.
-3. [The Kafka sink drops a verdict's field whose name its envelope has too](../bugs/2027-01-10-sink-drops-a-namesake.md).
-4. [A charge that is marked as retracted is billed](../bugs/2027-01-10-withdrawn-charge-is-billed.md).
+2. 3f711dc8 knew few spellings of [a time of retraction](../bugs/replicas/2027-01-10-time-of-retraction-passes.md). `1803898800.123`, `3/1/2027 11:00` and 14 other spellings or names still voided the click.
+3. [The Kafka sink drops a verdict's field whose name its envelope has too](../bugs/clients/2027-01-10-sink-drops-a-namesake.md).
+4. [A charge that is marked as retracted is billed](../bugs/clients/2027-01-10-withdrawn-charge-is-billed.md).
 
 ## What held
 

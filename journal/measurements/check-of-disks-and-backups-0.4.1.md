@@ -1,7 +1,7 @@
 # The fixes for logs, cursors, backups and bounded reads hold, but for one quiet shard
 
 An independent check by a model, on real nodes and a very busy machine. Each row is one run, unless it says otherwise. No power was cut: tears were made by editing the files of killed nodes.
-It found one bug, which the fix for cursors brought in: [a quiet ledger shard makes spend and the feed need an old file](../bugs/2027-01-09-quiet-ledger-needs-cold-disk.md).
+It found one bug, which the fix for cursors brought in: [a quiet ledger shard makes spend and the feed need an old file](../bugs/replicas/2027-01-09-quiet-ledger-needs-cold-disk.md).
 
 ## What held
 

@@ -9,13 +9,13 @@ Each control left the trigger out, and passed.
 
 | bug | runs that showed it |
 |---|---|
-| [A torn last sector ends a shard](../bugs/2027-01-09-torn-sector-ends-shard.md) | 2 of 2 on all three nodes, and 1 of 1 on two |
-| [A dropped log is deleted before it is compared](../bugs/2027-01-09-dropped-log-deleted-uncompared.md) | 3 of 4. One of those needed the node to return twice |
-| [The way back hides rescued rows](../bugs/2027-01-09-way-back-hides-rescued-rows.md) | 2 of 2 |
-| [Setting `state.dir` again loses the roster](../bugs/2027-01-09-state-dir-again-loses-state.md) | 2 of 2, and 1 of 1 in the form that loses only the founding |
-| [A backup takes a 403 for damage](../bugs/2027-01-09-backup-takes-403-for-damage.md) | 2 of 2 |
-| [`status` hides the files that stop a shard](../bugs/2027-01-09-status-hides-files-that-stop-a-shard.md) | 2 of 2 on three nodes, and 1 of 1 on one |
-| [`found` accepts an unfinished restore](../bugs/2027-01-09-unfinished-restore-is-founded.md) | 2 of 2 |
+| [A torn last sector ends a shard](../bugs/replicas/2027-01-09-torn-sector-ends-shard.md) | 2 of 2 on all three nodes, and 1 of 1 on two |
+| [A dropped log is deleted before it is compared](../bugs/lost-history/2027-01-09-dropped-log-deleted-uncompared.md) | 3 of 4. One of those needed the node to return twice |
+| [The way back hides rescued rows](../bugs/upgrades/2027-01-09-way-back-hides-rescued-rows.md) | 2 of 2 |
+| [Setting `state.dir` again loses the roster](../bugs/replicas/2027-01-09-state-dir-again-loses-state.md) | 2 of 2, and 1 of 1 in the form that loses only the founding |
+| [A backup takes a 403 for damage](../bugs/backups/2027-01-09-backup-takes-403-for-damage.md) | 2 of 2 |
+| [`status` hides the files that stop a shard](../bugs/replicas/2027-01-09-status-hides-files-that-stop-a-shard.md) | 2 of 2 on three nodes, and 1 of 1 on one |
+| [`found` accepts an unfinished restore](../bugs/backups/2027-01-09-unfinished-restore-is-founded.md) | 2 of 2 |
 
 One false message was seen once, and has no script. The runbook for a lost admin folder makes an empty file `founded`. `found` then says that it "names other disks".
 

@@ -4,7 +4,7 @@ A model that wrote none of these fixes read them, and ran 4a5edbf5 as real nodes
 
 ## A failing replica stopped every backup
 
-One node of three was down, and another's ledger replica could not open its files. It still voted, so clicks were confirmed. [199ca9d8](../bugs/2027-01-09-k119-backup-stops-the-warm-replica.md) took it for a replica that starts,
+One node of three was down, and another's ledger replica could not open its files. It still voted, so clicks were confirmed. [199ca9d8](../bugs/backups/2027-01-09-k119-backup-stops-the-warm-replica.md) took it for a replica that starts,
 and its wait of ten minutes outlasted the backup's two. No data was lost. A test of the simulation caught the same at about that time.
 
 | build | the broken replica | backups by hand |

@@ -2,7 +2,7 @@
 
 An independent check by a model, on real nodes with ten shared cores, at load averages of 60 to 140. Each row is one run.
 
-**No run within the promises lost a confirmed write, counted a click twice or sealed a wrong total.** One bug was found: [a full configuration disk blocked reboots](../bugs/2027-01-10-full-configuration-disk-blocks-reboots.md).
+**No run within the promises lost a confirmed write, counted a click twice or sealed a wrong total.** One bug was found: [a full configuration disk blocked reboots](../bugs/replicas/2027-01-10-full-configuration-disk-blocks-reboots.md).
 
 ## Recorded histories
 

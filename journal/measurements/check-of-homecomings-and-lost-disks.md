@@ -1,7 +1,7 @@
 # An independent check of restarts, undone moves and lost disks
 
-A model checked the fixes of [undone moves](../bugs/2027-01-10-undone-move.md), of passed marks and of [the former voter](../bugs/2027-01-10-former-voter-revives-a-shard.md), on real nodes on one crowded machine.
-It found no fault in the code, and [two wrong sentences in the manual](../bugs/2027-01-10-advice-on-undoing-a-move.md). Each case ran once unless a count is given.
+A model checked the fixes of [undone moves](../bugs/lost-history/2027-01-10-undone-move.md), of passed marks and of [the former voter](../bugs/lost-history/2027-01-10-former-voter-revives-a-shard.md), on real nodes on one crowded machine.
+It found no fault in the code, and [two wrong sentences in the manual](../bugs/lost-history/2027-01-10-advice-on-undoing-a-move.md). Each case ran once unless a count is given.
 
 | case | result |
 |---|---|

@@ -2,7 +2,7 @@
 
 A model that had not written them tried for a quarter of an hour to break four fixes on real nodes, at bcf949e6.
 
-It found that [sound voids were refused](../bugs/2027-01-10-sound-voids-refused.md), and that [the console let an earlier credit pass for a new one](../bugs/2027-01-10-console-hides-a-refused-credit.md).
+It found that [sound voids were refused](../bugs/voids/2027-01-10-sound-voids-refused.md), and that [the console let an earlier credit pass for a new one](../bugs/console/2027-01-10-console-hides-a-refused-credit.md).
 
 | fix | what was run | result |
 |---|---|---|

@@ -4,8 +4,8 @@ An independent check by a model, on unchanged nodes of 8a872738 and 0.4.0, with 
 
 ## Finds
 
-- [After lost disks, a shard goes on from a former voter](../bugs/2027-01-10-former-voter-revives-a-shard.md), and a day was sealed anew with 100 of its 400 clicks.
-- [One rotten object stops all backups, all offloading, or a restore](../bugs/2027-01-10-rotten-object-stops-offloading.md).
+- [After lost disks, a shard goes on from a former voter](../bugs/lost-history/2027-01-10-former-voter-revives-a-shard.md), and a day was sealed anew with 100 of its 400 clicks.
+- [One rotten object stops all backups, all offloading, or a restore](../bugs/backups/2027-01-10-rotten-object-stops-offloading.md).
 
 ## What held
 

@@ -5,10 +5,10 @@ over plain HTTP on loopback, with nginx 1.22.1, haproxy 2.6.12 and Kafka 4.4. It
 
 ## Finds
 
-1. [Behind a TCP balancer, the Java client stays on a node that is cut off](../bugs/2027-01-09-client-stays-on-a-cut-off-node.md).
-2. [On a slow path, the Kafka sink starts a batch over for ever](../bugs/2027-01-09-sink-starts-over-for-ever.md).
-3. [One row that is too long for a proxy stops `import`](../bugs/2027-01-09-one-long-row-stops-import.md).
-4. [After a lost answer, `credits send` says that it credited nothing](../bugs/2027-01-09-lost-answer-credits-nothing.md).
+1. [Behind a TCP balancer, the Java client stays on a node that is cut off](../bugs/clients/2027-01-09-client-stays-on-a-cut-off-node.md).
+2. [On a slow path, the Kafka sink starts a batch over for ever](../bugs/clients/2027-01-09-sink-starts-over-for-ever.md).
+3. [One row that is too long for a proxy stops `import`](../bugs/clients/2027-01-09-one-long-row-stops-import.md).
+4. [After a lost answer, `credits send` says that it credited nothing](../bugs/clients/2027-01-09-lost-answer-credits-nothing.md).
 
 ## What held
 

@@ -5,8 +5,8 @@ It used real nodes with a manual clock and one click shard, on three cores of a 
 
 ## Found
 
-- [A passing read error dropped a confirmed write](../bugs/2027-01-10-read-error-drops-a-confirmed-write.md). 0.4.0 kept it.
-- [A new machine voted with the disk that a moved node had left](../bugs/2027-01-10-new-machine-never-heard-of-a-move.md).
+- [A passing read error dropped a confirmed write](../bugs/replicas/2027-01-10-read-error-drops-a-confirmed-write.md). 0.4.0 kept it.
+- [A new machine voted with the disk that a moved node had left](../bugs/replicas/2027-01-10-new-machine-never-heard-of-a-move.md).
 
 ## What held
 
@@ -33,8 +33,8 @@ All are as strict as before. No assertion was removed: `ForkSchedule.fork` and `
 
 ## Leads left
 
-- A voter that is killed between answering a moved node and storing its mark. That is [since fixed](../bugs/2027-01-10-new-machine-never-heard-of-a-move.md).
+- A voter that is killed between answering a moved node and storing its mark. That is [since fixed](../bugs/replicas/2027-01-10-new-machine-never-heard-of-a-move.md).
 - A node that is paused on its first host while a copy starts on a second, and then goes on.
-- A rebooted node that reaches only the leader stays in doubt. The runbook for that says that a node is away and the shards serve nothing, which is not so then. It is [since corrected](../bugs/2027-01-10-runbook-misread-a-cut-link.md).
+- A rebooted node that reaches only the leader stays in doubt. The runbook for that says that a node is away and the shards serve nothing, which is not so then. It is [since corrected](../bugs/replicas/2027-01-10-runbook-misread-a-cut-link.md).
 - A drained replica's damaged or missing manifest, and the buckets with several shards or over a thousand segments.
 - Real time, zones, growth amid reboots, and the upgrade from 0.3.0.

@@ -3,7 +3,7 @@
 An independent check, made by a model in 75 minutes. It followed [Upgrading](../../docs/upgrading.md) on unchanged nodes of 08dd31eb, and in the runs marked * of 1df96aab.
 They were processes on loopback, with MinIO for the buckets. Up to six clusters shared four cores of a busy machine, so nothing here measures speed. Each run was made once.
 
-It found no lost data and no wrong figure, and one misleading line: [`upgrade status` promised a way back](../bugs/2027-01-10-status-promises-a-way-back.md) that 0.2.0 and format version 1 lack. That is fixed.
+It found no lost data and no wrong figure, and one misleading line: [`upgrade status` promised a way back](../bugs/upgrades/2027-01-10-status-promises-a-way-back.md) that 0.2.0 and format version 1 lack. That is fixed.
 
 ## What was sent and compared
 

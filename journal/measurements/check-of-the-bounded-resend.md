@@ -13,8 +13,8 @@ A model made it in about 25 minutes, at 847e799c. It ran real nodes with a manua
 
 | find | before these commits |
 |---|---|
-| [A confirmed void is dropped if an older miss was repeated](../bugs/2027-01-10-repeated-miss-drops-a-lost-void.md) | The same |
-| [A row is left out and not listed](../bugs/2027-01-10-left-out-row-is-not-listed.md) | By the code, it was called known |
+| [A confirmed void is dropped if an older miss was repeated](../bugs/voids/2027-01-10-repeated-miss-drops-a-lost-void.md) | The same |
+| [A row is left out and not listed](../bugs/replicas/2027-01-10-left-out-row-is-not-listed.md) | By the code, it was called known |
 
 ## One history, resent in six ways
 

@@ -49,7 +49,7 @@ Another model, which wrote none of these, read them at ff6f3e49.
 | `UnreadableHistoryTest` | As strict. The removed lines are now `cutAWriteShort`, with the same waits and times. Its new expected failure still demands the list's "nothing need be lost" | |
 | `LastRelease`, now `Release` | As strict. It builds 0.3.0 from the same commit, and skips only where it did, in a copy without the history. Its users keep 0.3.0 and their seeds. `RollingUpgradeTest` leaves out two refusals from 0.4.0 alone, which has those features | |
 | `StoringReplicaTest`, in 22a209f8 and 1df96aab | As strict. Two equal copies of the steps and assertions became one method | |
-| `ConsoleMoneyTest`, in place of the script for [a hidden refusal](../bugs/2027-01-10-console-hides-a-refused-credit.md) | **Weaker.** It never pressed *Understood* before the second entry, and its entries differed only in the ad. Its two tests of the checksum passed with one of only the amount and the ad | `norForOneThatDiffersInAnyOtherFieldOnceItsNoticeIsUnderstood` presses it, and varies the kind, each reason and the day. All four cases failed with that checksum, and passed five times with the product's |
+| `ConsoleMoneyTest`, in place of the script for [a hidden refusal](../bugs/console/2027-01-10-console-hides-a-refused-credit.md) | **Weaker.** It never pressed *Understood* before the second entry, and its entries differed only in the ad. Its two tests of the checksum passed with one of only the amount and the ad | `norForOneThatDiffersInAnyOtherFieldOnceItsNoticeIsUnderstood` presses it, and varies the kind, each reason and the day. All four cases failed with that checksum, and passed five times with the product's |
 
 ## The newest snapshot's age, with no wait
 
@@ -63,7 +63,7 @@ Other work ran on the same cores, most of it in the first pair.
 | The load kept its rate | 9a30332f | 16 ms | 9 | 57 s | 10 s |
 | | 0.4.0 | 85 ms | 9 | 39 s | 15 s |
 
-So the leases had not ended the fault: on overloaded cores, no snapshot appeared for minutes. [A cause was found and fixed later](../bugs/2027-01-10-each-move-of-the-lead-ends-a-backup.md).
+So the leases had not ended the fault: on overloaded cores, no snapshot appeared for minutes. [A cause was found and fixed later](../bugs/backups/2027-01-10-each-move-of-the-lead-ends-a-backup.md).
 The greatest age was higher than 0.4.0's in both pairs. Two pairs on shared cores can't show whether that is chance.
 
 ## A moved replica's cold files (K35)

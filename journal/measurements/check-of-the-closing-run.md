@@ -2,7 +2,7 @@
 
 An independent check by a model, on real nodes with eight shared cores. The code was 0594ce58, unless a row says otherwise. Each row is one run.
 
-**No run lost a confirmed click, counted one twice or sealed a wrong total.** One bug was found: [verdicts' notes made large writes late](../bugs/2027-01-09-notes-hold-up-writes.md).
+**No run lost a confirmed click, counted one twice or sealed a wrong total.** One bug was found: [verdicts' notes made large writes late](../bugs/replicas/2027-01-09-notes-hold-up-writes.md).
 
 ## The closing run
 

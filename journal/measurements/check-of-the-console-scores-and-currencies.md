@@ -2,8 +2,8 @@
 
 A model that had not written them tried ffa8f4ca, 9b72347e and f6576990 on real nodes, with Chromium, a Kafka worker and syslog-ng. It began at 1df96aab, and ended at d7117ff8. The machine was busy, so no time is reported.
 
-It found that [a score outweighed a vendor's own acquittal](../bugs/2027-01-10-score-overrides-an-acquittal.md), that [a product's currency rejected its click](../bugs/2027-01-10-products-currency-rejects-a-click.md),
-and that [the advice for Kafka failed](../bugs/2027-01-10-insert-field-advice-fails.md). 721f80dd fixes them, and both scripts passed on it.
+It found that [a score outweighed a vendor's own acquittal](../bugs/replicas/2027-01-10-score-overrides-an-acquittal.md), that [a product's currency rejected its click](../bugs/replicas/2027-01-10-products-currency-rejects-a-click.md),
+and that [the advice for Kafka failed](../bugs/replicas/2027-01-10-insert-field-advice-fails.md). 721f80dd fixes them, and both scripts passed on it.
 
 ## What held
 

@@ -5,7 +5,7 @@ It used real nodes on three cores of a very busy machine, so it says nothing of 
 
 ## Found
 
-- [After a full stop, the first step passes a backlog that waits for one shard](../bugs/2027-01-10-restart-forgets-a-waiting-backlog.md).
+- [After a full stop, the first step passes a backlog that waits for one shard](../bugs/voids/2027-01-10-restart-forgets-a-waiting-backlog.md).
 
 ## What held
 

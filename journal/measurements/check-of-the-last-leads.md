@@ -4,8 +4,8 @@ An independent check by a model, of what [the check of every promise](check-of-e
 
 | lead | result |
 |---|---|
-| An old disk outranks a passed mark | [It does, and 200 confirmed clicks were lost](../bugs/2027-01-10-old-disk-outranks-a-passed-mark.md), in three runs |
-| A node that is being removed answers 401 | [It does](../bugs/2027-01-10-removed-node-refuses-a-new-token.md), in three runs of six |
+| An old disk outranks a passed mark | [It does, and 200 confirmed clicks were lost](../bugs/replicas/2027-01-10-old-disk-outranks-a-passed-mark.md), in three runs |
+| A node that is being removed answers 401 | [It does](../bugs/access/2027-01-10-removed-node-refuses-a-new-token.md), in three runs of six |
 | A missing archive file | The same message came as a false alarm |
 | Marks across `upgrade finish` | Held after the finish. Before it, the known loss showed |
 | The lease of a node that can't save marks (9d8b7b0b) | Held, in one run |

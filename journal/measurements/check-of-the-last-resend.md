@@ -8,9 +8,9 @@ A model made it in about 40 minutes, at 08dd31eb and 0fad1d49, which have the sa
 
 | find | before the replay |
 |---|---|
-| [A resend runs out of heap](../bugs/2027-01-10-resend-fills-the-heap.md) | Held |
-| [A resent click or void acts on later rows from its new stamp](../bugs/2027-01-10-resent-rows-act-from-their-new-stamp.md) | The same |
-| [A resend stores a void and drops its retraction](../bugs/2027-01-10-resend-drops-a-last-retraction.md) | The same |
+| [A resend runs out of heap](../bugs/replicas/2027-01-10-resend-fills-the-heap.md) | Held |
+| [A resent click or void acts on later rows from its new stamp](../bugs/replicas/2027-01-10-resent-rows-act-from-their-new-stamp.md) | The same |
+| [A resend stores a void and drops its retraction](../bugs/replicas/2027-01-10-resend-drops-a-last-retraction.md) | The same |
 
 ## Random stories
 
@@ -31,7 +31,7 @@ Each ran once, unless it says otherwise.
 | trial | result |
 |---|---|
 | `stored_retry.py` | Held |
-| `retry_after_resend.py` | 7 clicks were billed for 3, as [is known](../bugs/2027-01-10-repeat-of-a-listed-retry.md) |
+| `retry_after_resend.py` | 7 clicks were billed for 3, as [is known](../bugs/replicas/2027-01-10-repeat-of-a-listed-retry.md) |
 | `bulk.py`, with 283,400 lost rows, and the leader killed during the resend | The same command went on, and gave the exact 200,450 clicks |
 | 0.4.0 resent 225 rows, of which it called 205 too old. Its node was upgraded, and resent them beside two of 0.4.0 | The exact 235 clicks were billed |
 | The scripts of K121 to K123 | Held |

@@ -5,7 +5,7 @@ A model made it in about 20 minutes, at abb39ad1. It ran three or four real node
 | commit | verdict |
 |---|---|
 | b67a32ee, which doubts each `retract_if_found` | Better with it. A refusal that says so takes the place of a wrong bill |
-| abf5e675, which lists ids a day later | Better with it. It changed no count in any run. But [it never compares on a divided shard](../bugs/2027-01-10-divided-shard-is-not-compared.md) |
+| abf5e675, which lists ids a day later | Better with it. It changed no count in any run. But [it never compares on a divided shard](../bugs/lost-history/2027-01-10-divided-shard-is-not-compared.md) |
 | ac04cfbf, which explains a restart | Better with it |
 
 ## What held

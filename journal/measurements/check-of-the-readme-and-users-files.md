@@ -2,8 +2,8 @@
 
 A model that had not written them tried the commands, the console and the Kafka sink on real nodes, at 08dd31eb. It then tried the fixes for unknown fields, at 72dc65ff. The machine was overloaded, so no time is reported.
 
-It found that [flags with decimals passed](../bugs/2027-01-10-decimal-flags-pass.md), that [the console could enter a credit twice](../bugs/2027-01-10-console-credits-twice-after-a-third-amount.md),
-that [an advice was wrong for credits](../bugs/2027-01-10-credits-advised-to-rename-a-currency.md), and that the fix of the first [refuses sound voids](../bugs/2027-01-10-score-of-zero-refuses-a-void.md).
+It found that [flags with decimals passed](../bugs/replicas/2027-01-10-decimal-flags-pass.md), that [the console could enter a credit twice](../bugs/console/2027-01-10-console-credits-twice-after-a-third-amount.md),
+that [an advice was wrong for credits](../bugs/clients/2027-01-10-credits-advised-to-rename-a-currency.md), and that the fix of the first [refuses sound voids](../bugs/voids/2027-01-10-score-of-zero-refuses-a-void.md).
 
 ## Fixes
 
@@ -15,7 +15,7 @@ that [an advice was wrong for credits](../bugs/2027-01-10-credits-advised-to-ren
 | A click's currency under another name | 100,000 clicks in 400 layouts, with escapes, nulls and nested values, against a model. Eleven records through the sink | No difference |
 | Names are judged by look-ups | 7,953 random names on voids and credits, beside the earlier code | No difference |
 | Ledgers' codes, flags with decimals, and the advice | 30 notes beside the earlier code, the find's script, and a file of credits | The script passes, and the advice works. Sound voids are a find |
-| [The disruption budget](../bugs/2027-01-09-k140-budget-allows-two-evictions.md) | The finder's script, with the API server and controllers of Kubernetes 1.34.3, Helm 4.2.0 and no kubelet | It passes, as does its control. With the chart of 0.4.0 it shows the bug |
+| [The disruption budget](../bugs/membership/2027-01-09-k140-budget-allows-two-evictions.md) | The finder's script, with the API server and controllers of Kubernetes 1.34.3, Helm 4.2.0 and no kubelet | It passes, as does its control. With the chart of 0.4.0 it shows the bug |
 
 ## As a new user
 

@@ -21,8 +21,8 @@ Repeats of the resend, at once and a day later, added no wrong count under eithe
 ## Other runs
 
 - First: 550,200 lost rows, with retries, voids, retractions and backfills. The node that led and had the rows was killed during the resend. A repeat took 35 s on busy cores, listed nothing, and gave the exact 601,250 clicks.
-- First: a lost retry was dropped as known, and its repeat after the resend was billed, or a later void missed. 7 clicks were billed for 3, and 3 with no loss. The code before the replay also billed 7, but listed two of the four ids. [The repeat is still billed](../bugs/2027-01-10-repeat-of-a-listed-retry.md).
-- Second: [an unchanged retry hides a later click, or is listed](../bugs/2027-01-10-resend-of-an-unchanged-retry.md).
+- First: a lost retry was dropped as known, and its repeat after the resend was billed, or a later void missed. 7 clicks were billed for 3, and 3 with no loss. The code before the replay also billed 7, but listed two of the four ids. [The repeat is still billed](../bugs/replicas/2027-01-10-repeat-of-a-listed-retry.md).
+- Second: [an unchanged retry hides a later click, or is listed](../bugs/replicas/2027-01-10-resend-of-an-unchanged-retry.md).
 
 ## The changed tests
 

@@ -1,7 +1,7 @@
 # A restore after 30 h bills every click and credit once
 
-An independent check by a model, on real nodes and a very busy machine, with MinIO. It found two bugs: [a restore leaves out a file that only its backup has](../bugs/2027-01-09-restore-leaves-out-a-file-in-no-bucket.md),
-and [one cut answer still ends a restore](../bugs/2027-01-09-cut-404-ends-a-restore.md).
+An independent check by a model, on real nodes and a very busy machine, with MinIO. It found two bugs: [a restore leaves out a file that only its backup has](../bugs/backups/2027-01-09-restore-leaves-out-a-file-in-no-bucket.md),
+and [one cut answer still ends a restore](../bugs/backups/2027-01-09-cut-404-ends-a-restore.md).
 
 ## The drill
 

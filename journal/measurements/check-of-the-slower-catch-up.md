@@ -3,7 +3,7 @@
 A model made it in about 35 minutes, at fe983c38, with up to 25 real nodes on three busy cores. Each cluster ran first with its wall clocks set back, and was then killed and started at the true time.
 
 **The change is better than the code before it (fa9a70bc), and should stay.** It trades two losses of a backlog for delays that an operator can end. Those losses were not run again here.
-It has one new fault: [a node that comes and goes keeps the time from catching up](../bugs/2027-01-10-flapping-node-holds-the-time.md), even after a short stop.
+It has one new fault: [a node that comes and goes keeps the time from catching up](../bugs/replicas/2027-01-10-flapping-node-holds-the-time.md), even after a short stop.
 
 ## What held
 

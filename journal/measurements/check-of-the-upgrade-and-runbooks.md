@@ -8,11 +8,11 @@ Each control left the trigger out, and passed.
 
 | bug | how often it showed |
 |---|---|
-| [One wrong listing deletes a sound snapshot](../bugs/2027-01-09-wrong-listing-deletes-snapshot.md) | 2 runs of 2. 0.4.0 held |
-| [`nodes trust` meets the wrong node](../bugs/2027-01-09-trust-meets-the-wrong-node.md) | 9 commands of 10, in two runs |
+| [One wrong listing deletes a sound snapshot](../bugs/backups/2027-01-09-wrong-listing-deletes-snapshot.md) | 2 runs of 2. 0.4.0 held |
+| [`nodes trust` meets the wrong node](../bugs/lost-history/2027-01-09-trust-meets-the-wrong-node.md) | 9 commands of 10, in two runs |
 | The runbook for `DiskInDoubt` let no token in if `admin` was revoked. It is corrected | 1 run of 1 |
-| [Keys that are renewed in two writes end a restore](../bugs/2027-01-09-half-renewed-keys-end-restore.md) | 2 of 2 |
-| [A portal key on an unknown curve stops a node](../bugs/2027-01-09-unknown-curve-stops-node.md) | 2 of 2 |
+| [Keys that are renewed in two writes end a restore](../bugs/backups/2027-01-09-half-renewed-keys-end-restore.md) | 2 of 2 |
+| [A portal key on an unknown curve stops a node](../bugs/replicas/2027-01-09-unknown-curve-stops-node.md) | 2 of 2 |
 
 ## The upgrade
 

@@ -4,8 +4,8 @@ A model that wrote none of the fixes made it on 2027-01-10, on the unchanged pro
 
 ## Finds
 
-1. [A former leader still pulls the time past a backlog that comes every 50 s](../bugs/2027-01-10-former-leader-still-pulls.md), in one try.
-2. [After a spell on 0.4.0, a restore leaves out files that no bucket has](../bugs/2027-01-10-way-back-forgets-lost-files.md), in two runs of two, and not without its trigger.
+1. [A former leader still pulls the time past a backlog that comes every 50 s](../bugs/replicas/2027-01-10-former-leader-still-pulls.md), in one try.
+2. [After a spell on 0.4.0, a restore leaves out files that no bucket has](../bugs/upgrades/2027-01-10-way-back-forgets-lost-files.md), in two runs of two, and not without its trigger.
 
 ## What held
 

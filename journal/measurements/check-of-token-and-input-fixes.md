@@ -5,7 +5,7 @@ It covered tokens on removed nodes, marks of retraction, spelt-out currencies, s
 
 ## The find
 
-[The Kafka sink lets a vague spelling replace a currency's code](../bugs/2027-01-10-sink-hides-a-currency-code.md).
+[The Kafka sink lets a vague spelling replace a currency's code](../bugs/clients/2027-01-10-sink-hides-a-currency-code.md).
 
 ## What held
 

@@ -6,10 +6,10 @@ A model that wrote none of the fixes made it on 2027-01-09, on the unchanged pro
 
 Each showed in two runs of two, and not without its trigger.
 
-1. [A charge is entered as a credit if its direction's column has another name](../bugs/2027-01-09-charge-marked-otherwise.md).
-2. [After *Understood*, the console enters an unanswered credit twice](../bugs/2027-01-09-understood-credits-twice.md).
-3. [With `Flatten`, the sink bills a null cost at its default](../bugs/2027-01-09-flatten-bills-a-default.md).
-4. [A node that gets only heartbeats honours a revoked token past the minute](../bugs/2027-01-09-heartbeats-keep-a-revoked-token.md).
+1. [A charge is entered as a credit if its direction's column has another name](../bugs/replicas/2027-01-09-charge-marked-otherwise.md).
+2. [After *Understood*, the console enters an unanswered credit twice](../bugs/clients/2027-01-09-understood-credits-twice.md).
+3. [With `Flatten`, the sink bills a null cost at its default](../bugs/replicas/2027-01-09-flatten-bills-a-default.md).
+4. [A node that gets only heartbeats honours a revoked token past the minute](../bugs/access/2027-01-09-heartbeats-keep-a-revoked-token.md).
 
 ## What held
 

@@ -6,9 +6,9 @@ A model that wrote none of these fixes made it on 2027-01-09, at commit 64fae70c
 
 | bug | runs that showed it | without its trigger |
 |---|---|---|
-| [A replayed void takes the other click of a reused id](../bugs/2027-01-09-replayed-void-takes-other-click.md) | 2 of 2, in each of two orders | held in both |
-| [A binary first line stops a shipper](../bugs/2027-01-09-binary-line-stops-a-shipper.md) | 2 of 2, with syslog-ng | held |
-| [A long preview competes with itself](../bugs/2027-01-09-long-preview-competes-with-itself.md) | 2 of 2 | held |
+| [A replayed void takes the other click of a reused id](../bugs/voids/2027-01-09-replayed-void-takes-other-click.md) | 2 of 2, in each of two orders | held in both |
+| [A binary first line stops a shipper](../bugs/replicas/2027-01-09-binary-line-stops-a-shipper.md) | 2 of 2, with syslog-ng | held |
+| [A long preview competes with itself](../bugs/replicas/2027-01-09-long-preview-competes-with-itself.md) | 2 of 2 | held |
 
 ## What held
 

@@ -8,7 +8,7 @@ Streams took 50 to 160 ns off the copies. That is less than equal runs differ by
 Three primed nodes had 10 cores of a quiet 32-core AMD EPYC virtual machine, and took the default traffic as plain JSON in requests of 100. Every run was exact in 300 advertisers.
 **The data was in memory (tmpfs),** since that machine's disk slows to about 500 MB/s after some seconds, which is 2 million attempts. So these runs show the cores, and no disk.
 
-The build was fd489eac with the two patches in `experiments/overload`. *Before* switches off streams, tickets and [a change to the pace of voids](../decisions/what-feeds-an-overload.md); it has the fix for [the second encoding](../bugs/2027-01-10-archive-encoded-twice.md).
+The build was fd489eac with the two patches in `experiments/overload`. *Before* switches off streams, tickets and [a change to the pace of voids](../decisions/what-feeds-an-overload.md); it has the fix for [the second encoding](../bugs/replicas/2027-01-10-archive-encoded-twice.md).
 The two alternated. In the first phase the beat changed between 10 and 20 ms every 2 s, and a sampling profiler ran.
 
 ```sh

@@ -25,7 +25,7 @@ This needs Linux, a checkout that `mvn package` has built, and 27 GB in `DIR`:
 
 ## Five years
 
-One shard on one node, with a fabricated past, by `./clickledger bench --scenario aged --warm-up 10s --duration 20s`. [The scenario](../../docs/load.md#the-cost-of-age)
+One shard on one node, with a fabricated past, by `./clickledger bench --scenario aged --warm-up 10s --duration 20s`. [The scenario](../../docs/internals/bench.md#the-cost-of-age)
 explains the rows. These are two runs of a build of format version 1, primed and with `--warm-up 20s`, each on an idle 8-core machine with the ledger's files in the page cache.
 
 | | 3 days | 1,826 days |

@@ -33,7 +33,7 @@ It confirmed 83.8 million attempts in 400 s, or 209,000 a second, and the p99 of
 | The next | Not by 452 s | **351 s** |
 
 The third backup never stood still: from 170 s on the bucket grew by 9 MB a second, to 3.4 GB. The second had copied 830 MB within one 15 s between two looks.
-This run was not traced. In a later one, [each move of the lead ended the backup](../bugs/2027-01-10-each-move-of-the-lead-ends-a-backup.md). Also, by the code, a backup first copies the files of the existing checkpoints and then those of new ones,
+This run was not traced. In a later one, [each move of the lead ended the backup](../bugs/backups/2027-01-10-each-move-of-the-lead-ends-a-backup.md). Also, by the code, a backup first copies the files of the existing checkpoints and then those of new ones,
 so a copy that is no faster than the clicks arrive gives no snapshot for long.
 
 ## Against 0.4.0

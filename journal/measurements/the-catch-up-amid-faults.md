@@ -1,16 +1,16 @@
 # The catch-up amid faults
 
-An independent check, made by a model, of [the fix for a flapping node](../bugs/2027-01-10-flapping-node-holds-the-time.md), 43bfe4b4. It ran on real nodes of 064c1621, on overloaded cores.
+An independent check, made by a model, of [the fix for a flapping node](../bugs/replicas/2027-01-10-flapping-node-holds-the-time.md), 43bfe4b4. It ran on real nodes of 064c1621, on overloaded cores.
 
 Each cluster was stopped for 20 h. Each node was then offered 10 live clicks a second, and one sender worked through a backlog from 12 h before the stop. Except beside 0.4.0, a twentieth of that was 5 h late.
 
 | fault | build | confirmed | `too_old` |
 |---|---|---|---|
 | None | with the fix | 113,240 | 0 |
-| [Five nodes are cut into two and three](../bugs/2027-01-10-minority-passes-a-backlog.md) | with the fix | 14,919 | 5,281 |
+| [Five nodes are cut into two and three](../bugs/time/2027-01-10-minority-passes-a-backlog.md) | with the fix | 14,919 | 5,281 |
 | The same again | with the fix | 14,958 | 1,242 |
 | The same | its parent | 19,800 | 0 |
-| [A leader is paused for 14 minutes](../bugs/2027-01-10-paused-leader-passes-a-backlog.md) | with the fix | 39,631 | 14,169 |
+| [A leader is paused for 14 minutes](../bugs/time/2027-01-10-paused-leader-passes-a-backlog.md) | with the fix | 39,631 | 14,169 |
 | The same again | with the fix | 28,000 | 0 |
 | The same | its parent | 33,200 | 0 |
 | One node is killed, hung or cut off about every 80 s, for 33 minutes | with the fix | 103,926 | 0 |

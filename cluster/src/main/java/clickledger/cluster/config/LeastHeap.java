@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 
 /**
  * The heap below which a few requests of the largest size end a node. It is measured, and is no size to plan with:
- * see journal/bugs/2027-01-09-a27-too-small-a-heap-starts.md.
+ * see journal/bugs/replicas/2027-01-09-a27-too-small-a-heap-starts.md.
  */
 public final class LeastHeap {
     private static final long NODE_MB = 120;
