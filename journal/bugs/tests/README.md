@@ -24,3 +24,4 @@
 - [A test started a recount service beside one that had yet to end](2027-01-10-test-restarted-beside-a-running-recount.md)
 - [The simulation did not wait the five minutes that a word can take](2027-01-10-simulation-did-not-await-a-word.md)
 - [A peer message of "impossible length" in a fault test](2027-01-10-impossible-length-from-the-test-proxy.md)
+- [The simulation held a read to a lost history](2027-01-10-read-held-to-a-lost-history.md)

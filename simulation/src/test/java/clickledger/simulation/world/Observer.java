@@ -239,7 +239,8 @@ class Observer implements Replica {
 
     private CompletableFuture<Done> readBarrier(ReplicaContext context) {
         step(() -> "asks for a read barrier");
-        long committed = group.lastCommittedCommand();
+        // While a schedule allows two histories, the last committed entry may be of the one that is lost.
+        long committed = scheduler.demands(Invariant.READS_ARE_FRESH) ? group.lastCommittedCommand() : -1;
         return context.readBarrier().thenApply(done -> {
             scheduler.check(
                     appliedIndex >= committed,

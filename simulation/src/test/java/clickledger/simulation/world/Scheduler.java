@@ -91,6 +91,10 @@ public final class Scheduler {
         return violation;
     }
 
+    boolean demands(Invariant invariant) {
+        return demanded.contains(invariant);
+    }
+
     /** For a schedule whose faults go past what the product promises to survive. */
     public void demandOnly(Set<Invariant> invariants) {
         demanded = invariants;
