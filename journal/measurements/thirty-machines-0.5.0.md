@@ -7,6 +7,7 @@ One machine can't answer these, since its network is free and its nodes are equa
 1. Where does a full day's time go now, and what is its limit? How long after the cut is it sealed, also with a machine dead?
 2. What is the p99 at 4, 8 and 12.5 million attempts a second, and for 3,000 small senders?
 3. Is a destroyed machine made good with no operator, and do clicks feel that?
+4. On the release's code: what does a day take that has a full day before it, and what happens at 12.5 million a second when a machine is killed?
 
 Thirty 4-core machines with three replicas, twelve ledger shards, TLS and primed nodes, by [the rig](../experiments/machines). Eight 6-core generators sent the default traffic as the Java client does.
 **Each figure is of one run, on shared hosts,** which took 8 to 11% of the servers' cores and up to half of one machine's. The totals were exact in 500 advertisers, and no seal needed an adjustment.

@@ -68,3 +68,11 @@ At cb5c8d94, on slower machines, the Java client sent 125,000 a second for 30 mi
 - The day of 136 million attempts was sealed with no adjustment. **Some seconds after the cut, counts stood still for 8.4 s,** and 16 of the probes' 108,000 reads failed at some time of the run. Neither was traced.
 
 [A detour is no overload](../decisions/a-detour-is-no-overload.md#on-five-machines-again) has these machines' faults and top rates.
+
+## The release's code
+
+The questions that were left:
+
+1. What of the missed p99 is the machines' own? Bare round trips and syncs are now timed beside the load.
+2. Do four click shards beat five in alternating runs, and not only in one?
+3. Does the longer wait before a trial keep routes off a lossy link?
