@@ -25,3 +25,4 @@
 - [The simulation did not wait the five minutes that a word can take](2027-01-10-simulation-did-not-await-a-word.md)
 - [A peer message of "impossible length" in a fault test](2027-01-10-impossible-length-from-the-test-proxy.md)
 - [The simulation held a read to a lost history](2027-01-10-read-held-to-a-lost-history.md)
+- [A test copied the disk of a paused node that still ran](2027-01-10-paused-node-ran-on.md)

@@ -15,6 +15,7 @@ import clickledger.raft.MemberId;
 import clickledger.support.Command;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
+import clickledger.support.Signals;
 import clickledger.support.StartsFirst;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,11 +82,18 @@ class SecondFoundingTest {
             eventually()
                     .until(() -> cluster.node(2).post("/v1/clicks", clicks(1)).status() == 200);
 
-            signalSurvivors(local, "-STOP");
+            List<ProcessHandle> survivors = List.of(
+                    local.node(2).process().orElseThrow(),
+                    local.node(3).process().orElseThrow());
+            for (ProcessHandle survivor : survivors) {
+                Signals.pause(survivor);
+            }
             startAsCreated(local.node(1));
             foundFromAStaleFolder(local);
             eventually().until(() -> LocalCluster.isReady(local.node(1)));
-            signalSurvivors(local, "-CONT");
+            for (ProcessHandle survivor : survivors) {
+                Signals.send("CONT", survivor);
+            }
 
             eventually().until(() -> cluster.node(1).get("/v1/periods").text().contains("founded twice"));
             eventually()
@@ -188,16 +196,6 @@ class SecondFoundingTest {
         Command.run(cluster.local().directory(), "nodes", "add", "--no-wait").succeeded();
         Command.run(cluster.local().directory(), "nodes", "add").succeeded();
         cluster.store("/v1/clicks", clicks(0));
-    }
-
-    private static void signalSurvivors(LocalCluster local, String signal) throws IOException, InterruptedException {
-        for (int id = 2; id <= 3; id++) {
-            String pid = Long.toString(local.node(id).process().orElseThrow().pid());
-            assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + pid)
-                            .start()
-                            .waitFor())
-                    .isZero();
-        }
     }
 
     private void startAsCreated(LocalNode node) throws IOException {

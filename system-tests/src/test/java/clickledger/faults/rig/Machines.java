@@ -11,6 +11,7 @@ import clickledger.faults.clients.Patience;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
 import clickledger.support.Release;
+import clickledger.support.Signals;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -198,8 +199,10 @@ public final class Machines implements AutoCloseable {
         }
     }
 
+    /** Its files stand still from the return on. */
     public void pause(int node) throws IOException {
-        signal("STOP", node);
+        note("STOP", node);
+        Signals.pause(node(node).process().orElseThrow());
     }
 
     public void resume(int node) throws IOException {
@@ -263,15 +266,7 @@ public final class Machines implements AutoCloseable {
 
     private void signal(String signal, int node) throws IOException {
         note(signal, node);
-        long pid = node(node).process().orElseThrow().pid();
-        if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
-                        .start()
-                        .onExit()
-                        .join()
-                        .exitValue()
-                != 0) {
-            throw new IOException("could not signal node " + node);
-        }
+        Signals.send(signal, node(node).process().orElseThrow());
     }
 
     private void note(String act, int... nodes) {
