@@ -26,3 +26,4 @@
 - [A peer message of "impossible length" in a fault test](2027-01-10-impossible-length-from-the-test-proxy.md)
 - [The simulation held a read to a lost history](2027-01-10-read-held-to-a-lost-history.md)
 - [A test copied the disk of a paused node that still ran](2027-01-10-paused-node-ran-on.md)
+- [CI's jobs spoiled each other's downloads](2027-01-10-ci-jobs-spoiled-each-others-downloads.md)
