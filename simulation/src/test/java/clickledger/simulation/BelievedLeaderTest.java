@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.ledger.CountReads.ReadStatus;
 import clickledger.core.ledger.DeliverBatches;

@@ -5,8 +5,8 @@ import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.members.Growth;
-import clickledger.core.clicks.HandOver;
-import clickledger.core.clicks.SeedFile;
+import clickledger.core.clicks.growth.HandOver;
+import clickledger.core.clicks.growth.SeedFile;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Member;

@@ -7,10 +7,10 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;

@@ -2,7 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;

@@ -6,13 +6,14 @@ import static clickledger.simulation.HandOverScript.PARENT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.core.clicks.ClickProgress;
-import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
 import clickledger.core.clicks.SavedShard;
-import clickledger.core.clicks.Seed;
+import clickledger.core.clicks.Seeds;
 import clickledger.core.clicks.archive.ArchiveManifest;
 import clickledger.core.clicks.archive.ArchiveState;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.growth.HandOver;
+import clickledger.core.clicks.growth.Seed;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.explain.Search;
 import clickledger.core.io.FileRef;
@@ -76,7 +77,7 @@ final class HandOverBugs {
                     real.open(context.shard().equals(PARENT) ? withFirstMap(context, () -> true) : context, checkpoint);
             if (context.shard().equals(PARENT)
                     && checkpoint != null
-                    && Seed.in(checkpoint, CHILD).isPresent()) {
+                    && Seeds.in(checkpoint, CHILD).isPresent()) {
                 HandOverTampering.forgetHandOvers(replica);
                 HandOver.Births told =
                         new HandOver.Births(ClickProgress.of(checkpoint).births());
@@ -322,7 +323,7 @@ final class HandOverBugs {
                         "save",
                         (saved, save) -> save.apply(
                                 context.shard().equals(PARENT)
-                                                && Seed.in((Checkpoint) saved, CHILD)
+                                                && Seeds.in((Checkpoint) saved, CHILD)
                                                         .isPresent()
                                         ? change.apply((Checkpoint) saved)
                                         : saved)),

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import clickledger.cluster.group.FoundGroup;
-import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.HandOverTampering;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.verdicts.VerdictStore;
 import clickledger.core.ledger.DeliverBatches;

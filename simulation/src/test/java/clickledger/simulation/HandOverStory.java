@@ -5,9 +5,9 @@ import static clickledger.simulation.HandOverScript.CHILD;
 import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.HandOver;
-import clickledger.core.clicks.Seed;
+import clickledger.core.clicks.Seeds;
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Checkpoint;
@@ -83,7 +83,7 @@ final class HandOverStory {
         script.churnParentsFiles();
         Checkpoint later = script.world.group(PARENT).on(1).disk().checkpoint();
         script.inspector.ask(
-                CHILD, new HandOver.Warm(PARENT, Seed.forecast(script.world.spec(), later, new DropInherited(0))));
+                CHILD, new HandOver.Warm(PARENT, Seeds.forecast(script.world.spec(), later, new DropInherited(0))));
         open.open();
         script.churnFiles(CHILD, script::moving);
     }

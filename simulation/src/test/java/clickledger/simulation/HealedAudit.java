@@ -4,7 +4,7 @@ import static clickledger.simulation.world.Invariant.HEALED_IS_HEALTHY;
 import static clickledger.simulation.world.Invariant.NOTHING_IS_LEFT_OVER;
 
 import clickledger.cluster.members.Roster;
-import clickledger.core.clicks.SeedFile;
+import clickledger.core.clicks.growth.SeedFile;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.health.StatusProblems;

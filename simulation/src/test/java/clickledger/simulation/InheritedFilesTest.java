@@ -7,8 +7,8 @@ import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.files.ColdProgress;
-import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.archive.RecountEvidence;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;

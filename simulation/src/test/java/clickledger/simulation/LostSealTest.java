@@ -3,7 +3,7 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.ledger.CountReads;

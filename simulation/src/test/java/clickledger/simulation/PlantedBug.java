@@ -3,10 +3,10 @@ package clickledger.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import clickledger.blocks.ByteWriter;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.CopySegment;
 import clickledger.core.clicks.archive.ReadManifest;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.ledger.DeltaRows;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.Verdict;

@@ -3,8 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.aside.DroppedRows;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.LookUpClicks;

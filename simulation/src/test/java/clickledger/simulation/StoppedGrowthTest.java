@@ -5,8 +5,8 @@ import static clickledger.simulation.HandOverScript.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.members.Growth;
-import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.simulation.world.Node;

@@ -2,7 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ShardId;

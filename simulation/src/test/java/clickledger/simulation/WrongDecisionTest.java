@@ -4,9 +4,9 @@ import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;

@@ -7,7 +7,7 @@ import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.core.clicks.ClickShard;
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.KeyRange;

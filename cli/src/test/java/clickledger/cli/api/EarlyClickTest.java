@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.client.Click;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.Stored;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package clickledger.cluster.aside;
 
-import clickledger.core.clicks.IdResend;
-import clickledger.core.clicks.ResendStories.Row;
+import clickledger.core.clicks.resend.IdResend;
+import clickledger.core.clicks.resend.ResendStories.Row;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.fraud.Rule;
 import clickledger.core.io.Wire;

@@ -5,7 +5,7 @@ import clickledger.cluster.aside.SetAside.Resent;
 import clickledger.cluster.machine.Machine;
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
-import clickledger.core.clicks.ResendStories;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.model.ClickRules;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Futures;

@@ -2,9 +2,9 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.files.RemoteReplica;
 import clickledger.cluster.machine.Steps;
-import clickledger.core.clicks.HandOver;
-import clickledger.core.clicks.Seed;
+import clickledger.core.clicks.Seeds;
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.io.Wire;
 import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Birth;
@@ -108,9 +108,9 @@ final class HandOverDriver {
 
     /** An earlier leader's fence may have come meanwhile. The child would keep the parent's later files, which nothing names there. */
     private CompletableFuture<Done> warm(Growth.Plan plan, Checkpoint ofParent, DropInherited tooOld) {
-        return Seed.in(ofParent, plan.child()).isPresent()
+        return Seeds.in(ofParent, plan.child()).isPresent()
                 ? Steps.done()
-                : ask(plan.child(), new HandOver.Warm(plan.parent(), Seed.forecast(context.spec(), ofParent, tooOld)));
+                : ask(plan.child(), new HandOver.Warm(plan.parent(), Seeds.forecast(context.spec(), ofParent, tooOld)));
     }
 
     private CompletableFuture<DropInherited> tooOld() {
@@ -186,7 +186,7 @@ final class HandOverDriver {
         long startMs = context.loop().elapsedMs();
         return forcedCheckpoint(plan.parent())
                 .thenCompose(stored -> {
-                    if (Seed.in(stored, plan.child()).isEmpty()) {
+                    if (Seeds.in(stored, plan.child()).isEmpty()) {
                         beforeFence.put(plan.parent(), stored.index());
                     }
                     return warm.apply(stored);
@@ -222,14 +222,14 @@ final class HandOverDriver {
         return await(
                         birth.parent(),
                         tooEarlyIndex,
-                        stored -> Seed.in(stored, birth.child()).isPresent(),
+                        stored -> Seeds.in(stored, birth.child()).isPresent(),
                         SEED_PATIENCE_MS)
                 .exceptionallyCompose(_ -> forcedCheckpoint(birth.parent()))
                 .thenCompose(stored -> ask(
                         birth.child(),
                         new HandOver.Open(
                                 birth.parent(),
-                                Seed.in(stored, birth.child())
+                                Seeds.in(stored, birth.child())
                                         .orElseThrow(() -> new Refusal(
                                                 Refusal.Code.CONFLICT,
                                                 birth.parent() + " keeps no seed for " + birth.child())))))

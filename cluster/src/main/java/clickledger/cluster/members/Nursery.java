@@ -2,7 +2,7 @@ package clickledger.cluster.members;
 
 import clickledger.cluster.group.FoundGroup;
 import clickledger.cluster.machine.Steps;
-import clickledger.core.clicks.HandOver;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ControlContext;
 import clickledger.core.replica.Done;

@@ -2,8 +2,8 @@ package clickledger.cluster.net;
 
 import clickledger.cluster.machine.NodeLoop;
 import clickledger.cluster.machine.Steps;
-import clickledger.core.clicks.HandOver;
-import clickledger.core.clicks.WritePart;
+import clickledger.core.clicks.growth.HandOver;
+import clickledger.core.clicks.growth.WritePart;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;

@@ -6,7 +6,7 @@ import clickledger.cluster.aside.DropFolders.Drop;
 import clickledger.cluster.machine.Disk;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.SmallFile;
-import clickledger.core.clicks.RescuedAttempts;
+import clickledger.core.clicks.resend.RescuedAttempts;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;

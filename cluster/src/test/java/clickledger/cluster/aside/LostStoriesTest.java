@@ -2,8 +2,8 @@ package clickledger.cluster.aside;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.IdResend;
-import clickledger.core.clicks.ResendStories.Row;
+import clickledger.core.clicks.resend.IdResend;
+import clickledger.core.clicks.resend.ResendStories.Row;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.model.Attempt;
 import java.util.ArrayList;

@@ -1,6 +1,9 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.backfill.BackfillNotice;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;

@@ -2,6 +2,9 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Archive;
 import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.growth.HandOver;
+import clickledger.core.clicks.growth.Ownership;
+import clickledger.core.clicks.growth.Seed;
 import clickledger.core.clicks.ids.IdCheckpoint;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.outbox.Outbox;
@@ -139,7 +142,7 @@ final class Checkpointer {
                 .flatMap(List::stream)
                 .toList();
         if (capture.fence() != null) {
-            seed = Seed.of(context.spec(), own, ownFiles, capture.fence().tooOld());
+            seed = Seeds.of(context.spec(), own, ownFiles, capture.fence().tooOld());
         } else if (ownership == null || !ownership.keepsSeed()) {
             seed = null;
         }

@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.ClickShardStatus.Counters;
 import clickledger.core.clicks.archive.LogDigests;
+import clickledger.core.clicks.backfill.BackfilledIds;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;

@@ -6,6 +6,8 @@ import clickledger.core.clicks.archive.ArchivedSegment;
 import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.RowSearch;
+import clickledger.core.clicks.resend.RescuedAttempts;
+import clickledger.core.clicks.resend.RescuedVerdicts;
 import clickledger.core.explain.Search;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Wire;

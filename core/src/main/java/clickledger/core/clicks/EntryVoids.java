@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
+import clickledger.core.clicks.backfill.BackfilledIds;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.KnownClick;
@@ -20,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +101,7 @@ final class EntryVoids {
                                 : List.of());
             }
         }
-        BitSet corrected = backfilled.correct(candidates, groups, lineages);
+        BitSet corrected = backfilled.correct(candidates, () -> storedVoids(groups), lineages);
         undecided.removeIf(each -> corrected.get(each.place));
         if (!undecided.isEmpty()) {
             decide(backfilled.history(), backfilled.entry().again());
@@ -109,6 +112,20 @@ final class EntryVoids {
     /** The ids whose stored attempts {@link #find} may have read, beyond their latest click. */
     Set<String> sweptIds() {
         return newAttempts.keySet();
+    }
+
+    private SortedMap<Integer, Verdict> storedVoids(List<Writes.VerdictGroup> groups) {
+        SortedMap<Integer, Verdict> voids = new TreeMap<>();
+        int count = 0;
+        for (Writes.VerdictGroup group : groups) {
+            for (Verdict verdict : group.verdicts()) {
+                if (verdict.action() == Verdict.Action.VOID && !group.isStale(stampMs)) {
+                    voids.put(count, verdict);
+                }
+                count++;
+            }
+        }
+        return voids;
     }
 
     private List<Candidate> update(Verdict verdict, List<Candidate> known) {

@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.SoundCopies;
+import clickledger.core.clicks.backfill.BackfilledIds;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.ids.SegmentReplay;

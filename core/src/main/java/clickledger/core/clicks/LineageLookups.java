@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.ids.HistorySearches;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.verdicts.BackfillLineage;
 import clickledger.core.clicks.verdicts.LineageRead;

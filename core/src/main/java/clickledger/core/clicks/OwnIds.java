@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.growth.Ownership;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.KeyRange;

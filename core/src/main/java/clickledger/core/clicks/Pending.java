@@ -1,7 +1,10 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.backfill.BackfillNotice;
 import clickledger.core.clicks.ids.FiledClick;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
@@ -62,7 +65,7 @@ sealed interface Pending {
 
         @Override
         public Set<String> clickIds() {
-            return WritePart.attempts(request.rows()).stream()
+            return AttemptRows.unpack(request.rows()).stream()
                     .map(Attempt::clickId)
                     .collect(Collectors.toSet());
         }

@@ -1,5 +1,6 @@
 package clickledger.core.clicks;
 
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Ticketed;
 import java.util.HashMap;

@@ -6,6 +6,7 @@ import clickledger.core.clicks.archive.LogDigests;
 import clickledger.core.clicks.ids.ArchivedRows;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;

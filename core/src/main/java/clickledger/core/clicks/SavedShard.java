@@ -1,6 +1,8 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.growth.Ownership;
+import clickledger.core.clicks.growth.Seed;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.io.Format;

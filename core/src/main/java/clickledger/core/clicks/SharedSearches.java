@@ -4,6 +4,7 @@ import static clickledger.core.clicks.Writes.VerdictGroup.FRESH_MS;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import clickledger.core.clicks.ids.HistorySearches;
 import clickledger.core.clicks.verdicts.SteppedSearch;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;

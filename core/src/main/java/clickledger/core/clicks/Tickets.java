@@ -2,6 +2,7 @@ package clickledger.core.clicks;
 
 import clickledger.blocks.ByteReader;
 import clickledger.blocks.ByteWriter;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.replica.Ticketed;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,11 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.Majority;
+import clickledger.core.clicks.growth.HandOver;
+import clickledger.core.clicks.growth.Seed;
+import clickledger.core.clicks.growth.SeedFile;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Birth;
@@ -166,7 +170,7 @@ final class UnbornShard implements Replica {
     private CompletableFuture<Object> open(HandOver.Open open) {
         HandOver.Inherit inherit = new HandOver.Inherit(open.parent(), open.seed(), true, true);
         return Majority.of(context, node -> ask(node, inherit))
-                .thenCombine(copy(inherit), (_, _) -> SeedFile.standInFor(context.spec(), open.seed()))
+                .thenCombine(copy(inherit), (_, _) -> Seeds.standInFor(context.spec(), open.seed()))
                 .thenCompose(logged -> context.log(new HandOver.Open(open.parent(), logged)));
     }
 

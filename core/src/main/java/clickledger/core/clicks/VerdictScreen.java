@@ -3,6 +3,8 @@ package clickledger.core.clicks;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.Verdicts;

@@ -9,7 +9,9 @@ import static java.util.Objects.requireNonNull;
 
 import clickledger.core.clicks.SharedSearches.Answer;
 import clickledger.core.clicks.SharedSearches.Question;
+import clickledger.core.clicks.backfill.BackfilledIds;
 import clickledger.core.clicks.ids.FiledClick;
+import clickledger.core.clicks.ids.HistorySearches;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.KnownClick;

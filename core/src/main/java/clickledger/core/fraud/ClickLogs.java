@@ -1,9 +1,9 @@
 package clickledger.core.fraud;
 
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.explain.Search;
 import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.io.FormatGate;

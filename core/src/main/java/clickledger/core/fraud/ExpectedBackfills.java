@@ -1,6 +1,6 @@
 package clickledger.core.fraud;
 
-import clickledger.core.clicks.BackfillNotice;
+import clickledger.core.clicks.backfill.BackfillNotice;
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.fraud.Rule.State;
 import clickledger.core.fraud.RuleTable.Backfilling;

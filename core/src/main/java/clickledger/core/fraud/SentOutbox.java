@@ -2,8 +2,8 @@ package clickledger.core.fraud;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.model.ByShard;

@@ -6,6 +6,7 @@ import clickledger.blocks.AttemptBlock;
 import clickledger.blocks.AttemptPacker;
 import clickledger.blocks.ByteWriter;
 import clickledger.blocks.ClickIds;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,14 @@ public final class AttemptRows {
         AttemptPacker packer = new AttemptPacker(attempts.size());
         attempts.forEach(attempt -> attempt.addTo(packer));
         return packer.finish();
+    }
+
+    public static List<Attempt> unpack(byte[] packed) {
+        List<Attempt> attempts = new ArrayList<>();
+        for (AttemptRows row = new AttemptRows(packed); row.next(); ) {
+            attempts.add(row.toAttempt());
+        }
+        return attempts;
     }
 
     /** Another cursor, before the first row. */

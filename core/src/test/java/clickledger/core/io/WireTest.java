@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
 import java.util.ArrayList;

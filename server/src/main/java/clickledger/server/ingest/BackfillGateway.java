@@ -1,10 +1,10 @@
 package clickledger.server.ingest;
 
 import clickledger.cluster.machine.NodeThreads;
-import clickledger.core.clicks.PreviewBackfill;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.backfill.PreviewBackfill;
 import clickledger.core.clicks.ids.NearTimes;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.model.Attempt;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import clickledger.blocks.AttemptPacker;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;

@@ -1,6 +1,6 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Problem;
 import clickledger.server.ingest.WriteAnswer.ItemResult;

@@ -1,6 +1,6 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;

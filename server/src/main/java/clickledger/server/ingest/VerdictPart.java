@@ -1,7 +1,7 @@
 package clickledger.server.ingest;
 
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.Token;

@@ -4,10 +4,10 @@ import static clickledger.server.http.FakeCluster.NOW_MS;
 import static clickledger.server.http.TestClient.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
-import clickledger.core.clicks.WritePart;
+import clickledger.core.clicks.growth.WritePart;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;
 import clickledger.server.http.TestClient.Answer;

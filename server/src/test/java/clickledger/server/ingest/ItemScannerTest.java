@@ -3,8 +3,8 @@ package clickledger.server.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ShardMap;
 import clickledger.server.http.Bytes;

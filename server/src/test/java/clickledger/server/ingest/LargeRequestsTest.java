@@ -2,9 +2,9 @@ package clickledger.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.PreviewBackfill;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.backfill.PreviewBackfill;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;

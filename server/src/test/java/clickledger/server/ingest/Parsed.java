@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.blocks.PackedBody;
-import clickledger.core.clicks.StoreAttempts;
 import clickledger.core.clicks.archive.EntryDigest;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ShardMap;

@@ -4,7 +4,7 @@ import static clickledger.server.http.TestClient.click;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;

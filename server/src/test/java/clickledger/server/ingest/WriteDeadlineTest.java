@@ -4,8 +4,8 @@ import static clickledger.server.http.TestClient.click;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.credits.CreditRequests;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.HttpLimits;

@@ -1,7 +1,7 @@
 package clickledger.cluster.aside;
 
 import clickledger.cluster.machine.SimulatedDisk;
-import clickledger.core.clicks.ResendStories;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Replica;

@@ -1,6 +1,7 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.ArchiveState;
+import clickledger.core.clicks.growth.Ownership;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.replica.Replica;
 import java.lang.reflect.Field;

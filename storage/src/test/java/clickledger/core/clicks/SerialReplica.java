@@ -3,6 +3,7 @@ package clickledger.core.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.archive.Listing;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ReplicaContext;

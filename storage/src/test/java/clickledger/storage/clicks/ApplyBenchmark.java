@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.Verdict;

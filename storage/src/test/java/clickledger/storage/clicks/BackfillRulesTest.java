@@ -12,7 +12,7 @@ import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.PreviewBackfill;
+import clickledger.core.clicks.backfill.PreviewBackfill;
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;

@@ -8,11 +8,11 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.backfill.BackfillNotice;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;

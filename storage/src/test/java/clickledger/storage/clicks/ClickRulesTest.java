@@ -15,8 +15,8 @@ import static clickledger.testkit.CountingModel.REACH_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;

@@ -6,12 +6,12 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.ClickShard;
-import clickledger.core.clicks.HandOver;
 import clickledger.core.clicks.SerialReplica;
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;

@@ -2,16 +2,16 @@ package clickledger.storage.clicks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.BackfillNotice;
 import clickledger.core.clicks.ClickShard;
 import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.OlderWrites;
 import clickledger.core.clicks.ReadClickStatus;
-import clickledger.core.clicks.ResendStories;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.backfill.BackfillNotice;
 import clickledger.core.clicks.ids.IdIndex;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.FormatVersion;

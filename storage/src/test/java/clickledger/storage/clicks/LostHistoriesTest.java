@@ -7,8 +7,8 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.ItemStatus;

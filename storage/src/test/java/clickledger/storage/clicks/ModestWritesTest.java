@@ -4,7 +4,7 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
+import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;

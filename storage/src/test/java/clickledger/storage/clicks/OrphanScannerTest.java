@@ -3,9 +3,9 @@ package clickledger.storage.clicks;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.RescuedVerdicts;
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.resend.RescuedVerdicts;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;

@@ -3,7 +3,7 @@ package clickledger.storage.clicks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.PreviewBackfill;
+import clickledger.core.clicks.backfill.PreviewBackfill;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.explain.ReadStory;

@@ -3,8 +3,8 @@ package clickledger.storage.clicks;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.ResendStories;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;

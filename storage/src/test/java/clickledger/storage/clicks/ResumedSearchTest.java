@@ -4,8 +4,8 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.LoneShard.statuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;

@@ -5,10 +5,10 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import clickledger.core.clicks.BackfillNotice;
-import clickledger.core.clicks.ResendStories;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.backfill.BackfillNotice;
 import clickledger.core.clicks.ids.ClickFilter;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.control.ControlSnapshot;
 import clickledger.core.explain.LookUpVerdicts;

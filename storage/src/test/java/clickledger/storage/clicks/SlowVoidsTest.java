@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ClickShard;
-import clickledger.core.clicks.StoreVerdicts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;

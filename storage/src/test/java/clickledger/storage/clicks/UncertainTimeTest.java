@@ -5,8 +5,8 @@ import static clickledger.storage.clicks.LoneShard.START_MS;
 import static clickledger.storage.clicks.Samples.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
 import clickledger.core.model.ItemStatus;

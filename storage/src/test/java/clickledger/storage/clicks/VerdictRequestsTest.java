@@ -13,8 +13,8 @@ import static clickledger.storage.clicks.Samples.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import clickledger.core.clicks.ResendStories;
-import clickledger.core.clicks.StoreVerdicts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;

@@ -2,8 +2,8 @@ package clickledger.faults.rig;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import clickledger.core.clicks.StoreAttempts;
-import clickledger.core.clicks.Stored;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.ledger.CountReads.ReadCounts;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;

@@ -1,5 +1,6 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.resend;
 
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.io.Format;
 import clickledger.core.model.Attempt;

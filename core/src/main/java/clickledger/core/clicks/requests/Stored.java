@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.requests;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
@@ -33,7 +33,7 @@ public record Stored(
     private static final byte IN_DOUBT = -1;
 
     /** In place of a status: the attempt is not stored, since the search of its id has not ended. */
-    static final byte UNREAD = -2;
+    public static final byte UNREAD = -2;
 
     /** In place of {@link ItemStatus#UNMATCHED}: the retraction is not stored, since the shard can't tell whether it has missed before. */
     public static final byte MAY_HAVE_MISSED = -3;
@@ -84,7 +84,7 @@ public record Stored(
     }
 
     /** The answer to a write of so many items, of which this answers those at the places. The rest get the code {@code others}. */
-    Stored among(int items, List<Integer> places, byte others) {
+    public Stored among(int items, List<Integer> places, byte others) {
         byte[] all = new byte[items];
         Arrays.fill(all, others);
         for (int item = 0; item < places.size(); item++) {

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.resend;
 
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 

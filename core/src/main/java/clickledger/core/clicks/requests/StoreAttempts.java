@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.requests;
 
 import clickledger.core.clicks.archive.EntryDigest;
 import clickledger.core.io.Format;

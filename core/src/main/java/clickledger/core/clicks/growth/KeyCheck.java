@@ -1,5 +1,6 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.explain.LookUpVerdicts;
@@ -18,9 +19,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Refuses the requests that were cut for other keys than the shard owns. {@link OwnIds} does that for the writes in its log. */
-record KeyCheck(ReplicaContext context, Ownership ownership) {
-    CompletableFuture<?> around(Request<?> request, Function<Request<?>, CompletableFuture<?>> handler) {
+/** Refuses the requests that were cut for other keys than the shard owns. {@code OwnIds} does that for the writes in its log. */
+public record KeyCheck(ReplicaContext context, Ownership ownership) {
+    public CompletableFuture<?> around(Request<?> request, Function<Request<?>, CompletableFuture<?>> handler) {
         if (isOfForgottenChild(request)) {
             return CompletableFuture.failedFuture(new Refusal(
                     Refusal.Code.UNAVAILABLE, context.shard() + " has no record here of handing over these click ids"));

@@ -1,5 +1,9 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
+import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ShardMap;
@@ -54,7 +58,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
     static List<String> clickIds(Request<?> request) {
         return switch (request) {
             case StoreAttempts store ->
-                attempts(store.rows()).stream().map(Attempt::clickId).toList();
+                AttemptRows.unpack(store.rows()).stream().map(Attempt::clickId).toList();
             case StoreVerdicts store ->
                 store.verdicts().stream().map(Verdict::clickId).toList();
             case ResendStories store ->
@@ -66,7 +70,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
     private static Request<Stored> only(Request<?> write, List<Integer> places) {
         return switch (write) {
             case StoreAttempts store ->
-                new StoreAttempts(AttemptRows.pack(at(places, attempts(store.rows()))), places.size());
+                new StoreAttempts(AttemptRows.pack(at(places, AttemptRows.unpack(store.rows()))), places.size());
             case StoreVerdicts store ->
                 new StoreVerdicts(
                         at(places, store.verdicts()),
@@ -97,14 +101,6 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
     private static boolean isNotStored(CompletableFuture<Stored> answer) {
         return answer.isCompletedExceptionally()
                 && Refusal.of(answer.exceptionNow()).code() != Refusal.Code.UNKNOWN;
-    }
-
-    static List<Attempt> attempts(byte[] packed) {
-        List<Attempt> attempts = new ArrayList<>();
-        for (AttemptRows row = new AttemptRows(packed); row.next(); ) {
-            attempts.add(row.toAttempt());
-        }
-        return attempts;
     }
 
     private static <T> List<T> at(List<Integer> places, List<T> items) {

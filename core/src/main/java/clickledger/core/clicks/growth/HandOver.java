@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
 import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.io.Format;
@@ -19,7 +19,7 @@ public final class HandOver {
     private HandOver() {}
 
     /** What the parent logs as it is asked. */
-    sealed interface Step extends Request<Births> {}
+    public sealed interface Step extends Request<Births> {}
 
     /**
      * Ends the parent's ownership of the keys from {@code border} on, for good, unless the plan was called off first.

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.backfill;
 
 import clickledger.blocks.ClickIds;
 import clickledger.core.clicks.ids.Decision;
@@ -38,14 +38,14 @@ import java.util.stream.Collectors;
  *
  * @param duplicates their places in the entry, rising
  */
-record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, long stampMs) {
+public record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, long stampMs) {
     /**
      * A void that waits knows the click of its id's ordinary attempts. Only a backfilled attempt within the horizon of one
      * of them can lead them to another.
      */
     private static final long MISLEADS_FOR_MS = ClickRules.VOID_WAIT_MS + ClickRules.HORIZON_MS;
 
-    Links links(Verdicts verdicts, Lineages lineages) {
+    public Links links(Verdicts verdicts, Lineages lineages) {
         if (!mayHaveLinks()) {
             return Links.NONE;
         }
@@ -67,7 +67,7 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
     }
 
     /** Whether the {@link #links} may be others once verdicts of these ids are stored. */
-    boolean linksDependOn(Supplier<Set<String>> idsWithVerdicts) {
+    public boolean linksDependOn(Supplier<Set<String>> idsWithVerdicts) {
         Set<String> clickIds = mayHaveLinks() ? idsWithVerdicts.get() : Set.of();
         AttemptRows row = entry.again();
         for (int place = 0; !clickIds.isEmpty() && row.next(); place++) {
@@ -79,22 +79,14 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
         return false;
     }
 
-    /** Replaces the candidates of such voids, which are by their place among all the groups' verdicts. It gives those places. */
-    BitSet correct(List<List<Candidate>> candidates, List<Writes.VerdictGroup> groups, Lineages lineages) {
+    /** Replaces the candidates of such voids. Both are by their place among all the entry's verdicts. It gives those places. */
+    public BitSet correct(
+            List<List<Candidate>> candidates, Supplier<SortedMap<Integer, Verdict>> voids, Lineages lineages) {
         BitSet corrected = new BitSet();
         if (!hasBackfillSince(0)) {
             return corrected;
         }
-        SortedMap<Integer, Verdict> open = new TreeMap<>();
-        int count = 0;
-        for (Writes.VerdictGroup group : groups) {
-            for (Verdict verdict : group.verdicts()) {
-                if (verdict.action() == Verdict.Action.VOID && !group.isStale(stampMs)) {
-                    open.put(count, verdict);
-                }
-                count++;
-            }
-        }
+        SortedMap<Integer, Verdict> open = voids.get();
         open.entrySet().removeIf(each -> hasExact(each.getValue(), candidates.get(each.getKey()), stampMs));
         Map<BackfillLineage.Question, BackfillLineage> after =
                 afterEntry(questionsOf(open.values()), lineages, (_, _) -> {});
@@ -109,17 +101,17 @@ record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicates, lon
     }
 
     /** Whether the void names one of these clicks, whatever other attempts its id has. */
-    static boolean hasExact(Verdict verdict, List<Candidate> candidates, long stampMs) {
+    public static boolean hasExact(Verdict verdict, List<Candidate> candidates, long stampMs) {
         return Candidate.allowed(verdict, stampMs, candidates).stream()
                 .anyMatch(
                         one -> Objects.equals(verdict.eventTimeMs(), one.click().eventTimeMs()));
     }
 
-    static BackfillLineage.Question questionOf(Verdict verdict) {
+    public static BackfillLineage.Question questionOf(Verdict verdict) {
         return new BackfillLineage.Question(verdict.clickId(), verdict.eventTimeMs());
     }
 
-    static Set<BackfillLineage.Question> questionsOf(Collection<Verdict> voids) {
+    public static Set<BackfillLineage.Question> questionsOf(Collection<Verdict> voids) {
         return voids.stream().map(BackfilledIds::questionOf).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 

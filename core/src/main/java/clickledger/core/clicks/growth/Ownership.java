@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.Birth;
@@ -19,14 +19,14 @@ public final class Ownership {
      * @param keepsSeed for its last child
      */
     public record State(List<Birth> births, long firstPosition, long calledOffThrough, boolean keepsSeed) {
-        static final State NONE = new State(List.of(), 0, 0, false);
+        public static final State NONE = new State(List.of(), 0, 0, false);
     }
 
     private final ShardId shard;
     private final KeyRange firstKeys;
     private volatile State state;
 
-    Ownership(ReplicaContext context, @Nullable State saved) {
+    public Ownership(ReplicaContext context, @Nullable State saved) {
         shard = context.shard();
         state = saved == null ? State.NONE : saved;
         firstKeys = births().isEmpty()
@@ -34,31 +34,30 @@ public final class Ownership {
                 : births().getFirst().keys();
     }
 
-    KeyRange keys() {
+    public KeyRange keys() {
         List<Birth> births = births();
         return births.isEmpty() ? firstKeys : births.getLast().keysOf(shard);
     }
 
     /** Those of which its history may have rows. */
-    KeyRange firstKeys() {
+    public KeyRange firstKeys() {
         return firstKeys;
     }
 
-    List<Birth> births() {
+    public List<Birth> births() {
         return state.births();
     }
 
-    Ancestry ancestry() {
+    public Ancestry ancestry() {
         return new Ancestry(shard, births());
     }
 
-    @Nullable
-    State saved() {
+    public @Nullable State saved() {
         return state.equals(State.NONE) ? null : state;
     }
 
     /** Whether applying the step would change anything. */
-    boolean isChangedBy(HandOver.Step step) {
+    public boolean isChangedBy(HandOver.Step step) {
         return switch (step) {
             case HandOver.Fence fence ->
                 fence.plan() > state.calledOffThrough()
@@ -73,15 +72,15 @@ public final class Ownership {
         };
     }
 
-    void fence(Birth birth) {
+    public void fence(Birth birth) {
         state = new State(ancestry().and(birth).births(), state.firstPosition(), state.calledOffThrough(), true);
     }
 
-    void callOff(long plan) {
+    public void callOff(long plan) {
         state = new State(births(), state.firstPosition(), plan, state.keepsSeed());
     }
 
-    void release() {
+    public void release() {
         state = new State(births(), state.firstPosition(), state.calledOffThrough(), false);
     }
 }

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.requests;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
@@ -41,11 +41,11 @@ public record StoreVerdicts(
     }
 
     /** Whether this one may not be stored ahead of its void, which a rule would then count and give in vain. */
-    boolean needsRulesVoid(Verdict verdict) {
+    public boolean needsRulesVoid(Verdict verdict) {
         return !onlyIfNew && verdict.action() == Verdict.Action.RETRACT && RuleVerdictIds.isOne(verdict.verdictId());
     }
 
-    boolean mayFindNoVoid() {
+    public boolean mayFindNoVoid() {
         return !onlyIfFound.isEmpty() || verdicts.stream().anyMatch(this::needsRulesVoid);
     }
 

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.backfill;
 
 import clickledger.core.clicks.ids.ClickFilter;
 import clickledger.core.io.Format;

@@ -1,7 +1,5 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.ids;
 
-import clickledger.core.clicks.ids.IdHistory;
-import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
@@ -10,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Runs the searches of a shard's history that writes need, off the loop. Their callers take turns, a step at a time. */
-final class HistorySearches {
+public final class HistorySearches {
     /** A search has one step waiting. A caller has at most ten searches and its sweeps, and each one's owner bounds how long it is wanted. */
     private static final FairQueue.Limits TURNS = new FairQueue.Limits(3, 2, 12, Long.MAX_VALUE);
 
@@ -18,14 +16,14 @@ final class HistorySearches {
     private final Loop loop;
     private final FairQueue turns;
 
-    HistorySearches(IdIndex ids, Loop loop) {
+    public HistorySearches(IdIndex ids, Loop loop) {
         this.ids = ids;
         this.loop = loop;
         turns = new FairQueue(loop, TURNS);
     }
 
     /** The step gets the history as it is when its turn comes. The future completes on the loop. */
-    <T> CompletableFuture<T> run(String caller, Function<IdHistory, T> step) {
+    public <T> CompletableFuture<T> run(String caller, Function<IdHistory, T> step) {
         return turns.run(caller, () -> {
             IdHistory history = ids.history();
             return loop.search(() -> step.apply(history));
@@ -33,7 +31,7 @@ final class HistorySearches {
     }
 
     /** Gives the seekers all their attempts that are stored now. */
-    CompletableFuture<Done> sweep(String caller, List<? extends IdHistory.Seeker> seekers) {
+    public CompletableFuture<Done> sweep(String caller, List<? extends IdHistory.Seeker> seekers) {
         return sweep(caller, seekers, 0, ids.nextPosition());
     }
 

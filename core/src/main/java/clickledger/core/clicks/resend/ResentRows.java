@@ -1,10 +1,15 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.resend;
 
+import clickledger.core.clicks.ids.HistorySearches;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.clicks.requests.StoreAttempts;
+import clickledger.core.clicks.requests.StoreVerdicts;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.clicks.verdicts.VerdictStory;
+import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
@@ -21,34 +26,43 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Stores rows that were set aside, on the leader, as {@link IdResend} decides for each id. */
-final class ResentRows {
+public final class ResentRows {
+    /** The leader's ways into the shard's log. */
+    public record Writer(
+            Function<StoreAttempts, CompletableFuture<Stored>> attempts,
+            Function<StoreVerdicts, CompletableFuture<Stored>> verdicts,
+            Function<List<String>, CompletableFuture<?>> misses) {}
+
     private final ReplicaContext context;
-    private final ClickMachine machine;
-    private final EarlyWrites writes;
+    private final Verdicts histories;
+    private final LongSupplier stampMs;
+    private final Writer writer;
     private final HistorySearches searches;
 
-    ResentRows(ReplicaContext context, ClickMachine machine, IdIndex ids, EarlyWrites writes) {
+    public ResentRows(ReplicaContext context, Verdicts histories, IdIndex ids, LongSupplier stampMs, Writer writer) {
         this.context = context;
-        this.machine = machine;
-        this.writes = writes;
+        this.histories = histories;
+        this.stampMs = stampMs;
+        this.writer = writer;
         searches = new HistorySearches(ids, context.loop());
     }
 
     /** It reads behind a barrier, since a deposed leader must not say that the shard has a row. */
-    CompletableFuture<Stored> store(ResendStories request) {
+    public CompletableFuture<Stored> store(ResendStories request) {
         List<ResendStories.Row> rows = request.rows();
         return context.readBarrier()
                 .thenCompose(_ -> noteLostMisses(request.onlyCompares() ? List.of() : rows))
                 .thenCompose(_ -> {
-                    List<IdResend> ids = byId(rows, new MissedVoids(machine.verdictOutlook()));
-                    Function<String, VerdictStory> stories = machine.verdictStories();
+                    List<IdResend> ids = byId(rows, new MissedVoids(histories.outlook(stampMs.getAsLong())));
+                    Function<String, VerdictStory> stories = histories.reader(stampMs.getAsLong());
                     return searches.run(Query.CLUSTER, history -> withVerdicts(ids, stories, history));
                 })
                 .thenCompose(ids -> searches.sweep(Query.CLUSTER, ids).thenCompose(_ -> {
-                    long nowMs = machine.stampMs();
+                    long nowMs = stampMs.getAsLong();
                     return searches.run(
                             Query.CLUSTER,
                             _ -> ids.stream()
@@ -64,11 +78,11 @@ final class ResentRows {
                 .filter(ResendStories.Row::committed)
                 .map(row -> row.lost().stampMs())
                 .max(Long::compare)
-                .map(machine.verdictOutlook()::missesLostAt)
+                .map(histories.outlook(stampMs.getAsLong())::missesLostAt)
                 .orElse(List.of());
         return names.isEmpty()
                 ? CompletableFuture.completedFuture(Done.DONE)
-                : context.log(new ClickEntry.Misses(names));
+                : writer.misses().apply(names);
     }
 
     private static List<IdResend> byId(List<ResendStories.Row> rows, MissedVoids missed) {
@@ -122,10 +136,16 @@ final class ResentRows {
                 }
             }
         }
-        return write(attempts, statuses, all -> writes.store(new StoreAttempts(AttemptRows.pack(all), all.size())))
+        return write(
+                        attempts,
+                        statuses,
+                        all -> writer.attempts().apply(new StoreAttempts(AttemptRows.pack(all), all.size())))
                 .thenCompose(stored -> {
                     if (IntStream.range(0, rows).noneMatch(place -> stored.status(place) == ItemStatus.EARLY)) {
-                        return write(verdicts, statuses, all -> writes.store(new StoreVerdicts(all, List.of(), true)));
+                        return write(
+                                verdicts,
+                                statuses,
+                                all -> writer.verdicts().apply(new StoreVerdicts(all, List.of(), true)));
                     }
                     // Their plans count on those attempts.
                     verdicts.keySet().forEach(place -> statuses[place] = ItemStatus.EARLY.code());
@@ -137,7 +157,7 @@ final class ResentRows {
     private <T> CompletableFuture<Stored> write(
             NavigableMap<Integer, T> rows, byte[] statuses, Function<List<T>, CompletableFuture<Stored>> store) {
         if (rows.isEmpty()) {
-            return CompletableFuture.completedFuture(new Stored(machine.stampMs(), statuses));
+            return CompletableFuture.completedFuture(new Stored(stampMs.getAsLong(), statuses));
         }
         return store.apply(List.copyOf(rows.values())).thenApply(stored -> {
             int item = 0;

@@ -1,13 +1,11 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.Format;
 import clickledger.core.io.Wire;
-import clickledger.core.model.ClusterSpec;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -27,24 +25,20 @@ public record SeedFile(FileRef file) {
     }
 
     /** Nothing if the entry holds the seed itself, as those of format version 3 do. */
-    static Optional<SeedFile> behind(Seed logged) {
+    public static Optional<SeedFile> behind(Seed logged) {
         return logged.files().stream()
                 .filter(file -> file.name().equals(STAND_IN))
                 .findAny()
                 .map(file -> new SeedFile(file.sizeBytes(), file.crc32c()));
     }
 
-    static Seed standInFor(ClusterSpec spec, Seed seed) {
+    /** The only file that the seed's stand-in names. */
+    public static FileRef referenceTo(Seed seed) {
         FileRef file = of(Wire.encode(new Content(seed))).file();
-        SavedShard empty = SavedShard.initial(spec);
-        Ownership.State ownership = SavedShard.decode(seed.state()).ownership();
-        return new Seed(
-                Wire.encode(new SavedShard(
-                        empty.machine(), null, null, empty.outbox(), empty.archive(), null, ownership, null)),
-                List.of(new FileRef(STAND_IN, file.sizeBytes(), file.crc32c())));
+        return new FileRef(STAND_IN, file.sizeBytes(), file.crc32c());
     }
 
-    static FileRef write(FileStore files, Seed seed) {
+    public static FileRef write(FileStore files, Seed seed) {
         byte[] bytes = Wire.encode(new Content(seed));
         try (FileStore.Sink sink = files.create(of(bytes).file().name())) {
             sink.write(bytes);
@@ -52,7 +46,7 @@ public record SeedFile(FileRef file) {
         }
     }
 
-    Seed read(FileStore files) {
+    public Seed read(FileStore files) {
         byte[] bytes = new byte[Math.toIntExact(file.sizeBytes())];
         files.read(file.name(), 0, bytes, 0, bytes.length);
         if (!of(bytes).equals(this)) {

@@ -1,16 +1,19 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.backfill;
 
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.NearTimes;
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.io.Format;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Asks what storing these backfilled {@link AttemptRows} would answer now. */
 @Format(value = "click.preview-backfill", since = 3)
@@ -20,16 +23,16 @@ public record PreviewBackfill(byte[] rows) implements Request<Stored> {
         return Lane.BULK;
     }
 
-    CompletableFuture<Stored> answer(ReplicaContext context, ClickMachine machine, IdIndex ids) {
+    public CompletableFuture<Stored> answer(ReplicaContext context, LongSupplier shardStampMs, IdIndex ids) {
         return context.readBarrier().thenCompose(_ -> {
             IdHistory history = ids.history();
-            long stampMs = machine.stampMs();
+            long stampMs = shardStampMs.getAsLong();
             return context.loop().query(() -> search(history, stampMs));
         });
     }
 
     private Stored search(IdHistory history, long stampMs) {
-        List<Attempt> attempts = WritePart.attempts(rows);
+        List<Attempt> attempts = AttemptRows.unpack(rows);
         var _ = history.prepareNearStored(attempts);
         BitSet nearStored = history.nearStored(attempts, 0);
         byte[] statuses = new byte[attempts.size()];

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.growth;
 
 import clickledger.core.model.Birth;
 import clickledger.core.replica.Done;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A fence raises the shard's stamp by a millisecond. A real clock has got there by the next write, but a manual one may stand still.
  * So the leader takes no write until that clock has followed, and moves it there itself if nobody else does.
  */
-final class StampAhead {
+public final class StampAhead {
     private static final long PATIENCE_MS = 1000;
     private static final long TIMEOUT_MS = 1000;
 
@@ -27,13 +27,13 @@ final class StampAhead {
     private @Nullable Long standingSinceMs;
     private boolean asking;
 
-    StampAhead(ReplicaContext context, Ownership ownership, LongSupplier stampMs) {
+    public StampAhead(ReplicaContext context, Ownership ownership, LongSupplier stampMs) {
         this.context = context;
         this.ownership = ownership;
         this.stampMs = stampMs;
     }
 
-    void clockHasReached(long nowMs) {
+    public void clockHasReached(long nowMs) {
         if (nowMs > heardMs) {
             heardMs = nowMs;
             standingSinceMs = null;
@@ -41,7 +41,7 @@ final class StampAhead {
     }
 
     /** Whether a write must be sent again. Each one that is takes the wait a step further. */
-    boolean holdsWriteBack() {
+    public boolean holdsWriteBack() {
         List<Birth> births = ownership.births();
         long wantedMs = stampMs.getAsLong();
         boolean isAhead = context.spec().manualClock()

@@ -1,4 +1,4 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.resend;
 
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.Verdict;

@@ -1,6 +1,9 @@
 package clickledger.core.clicks;
 
 import clickledger.core.clicks.archive.DropInherited;
+import clickledger.core.clicks.growth.Ownership;
+import clickledger.core.clicks.growth.Seed;
+import clickledger.core.clicks.growth.SeedFile;
 import clickledger.core.clicks.outbox.Outbox;
 import clickledger.core.clicks.salting.HeavyHitters;
 import clickledger.core.io.FileRef;
@@ -14,8 +17,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** A child's first checkpoint, which its parent makes at the fence and names in all its own until the release. */
-public record Seed(byte[] state, List<FileRef> files) {
+/** Makes a {@link Seed} of a parent's {@link SavedShard}, and finds it there again. */
+public final class Seeds {
+    private Seeds() {}
+
     /** The one that a checkpoint of the parent keeps for that child. */
     public static Optional<Seed> in(Checkpoint ofParent, ShardId child) {
         SavedShard saved = SavedShard.decode(ofParent.state());
@@ -54,5 +59,15 @@ public record Seed(byte[] state, List<FileRef> files) {
         return new Seed(
                 Wire.encode(child),
                 files.stream().filter(file -> !leftBehind.contains(file)).toList());
+    }
+
+    /** What a child's log holds in place of the seed: only its births, and where to find the rest. */
+    static Seed standInFor(ClusterSpec spec, Seed seed) {
+        SavedShard empty = SavedShard.initial(spec);
+        Ownership.State ownership = SavedShard.decode(seed.state()).ownership();
+        return new Seed(
+                Wire.encode(new SavedShard(
+                        empty.machine(), null, null, empty.outbox(), empty.archive(), null, ownership, null)),
+                List.of(SeedFile.referenceTo(seed)));
     }
 }

@@ -1,12 +1,12 @@
-package clickledger.core.clicks;
+package clickledger.core.clicks.resend;
 
+import clickledger.core.clicks.requests.Stored;
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.VarintRows;
 import clickledger.core.replica.Request;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,10 +27,6 @@ public record RescuedAttempts(
     }
 
     public List<Attempt> toAttempts() {
-        List<Attempt> attempts = new ArrayList<>();
-        for (AttemptRows row = new AttemptRows(asColumns ? rows : VarintRows.toBlocks(rows, 0)); row.next(); ) {
-            attempts.add(row.toAttempt());
-        }
-        return attempts;
+        return AttemptRows.unpack(asColumns ? rows : VarintRows.toBlocks(rows, 0));
     }
 }
