@@ -265,7 +265,7 @@
               </targetClasses>
               <targetTests>
                 <param>clickledger.sealing.SealAndAuditTest</param>
-                <param>clickledger.sealing.CarriedRowsTest</param>
+                <param>clickledger.sealing.CarriedRowsAuditTest</param>
               </targetTests>
               <!-- These write exports, which happens once for all mutants. -->
               <excludedClasses>

@@ -5,7 +5,7 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
 import java.nio.file.Files;
@@ -43,7 +43,7 @@ public record LargeDay(long number, int segments) implements RawSegment {
         for (long position = number * ROWS; position < (number + 1) * ROWS; position++) {
             if (position % 100 == 0) {
                 Attempt click = click(position - random.nextLong(12 * anHour));
-                visitor.verdict(position, stampMs(position), new Verdict("v" + position, click.clickId(), Verdict.Action.VOID, "click farm", click.eventTimeMs(), "fraud"));
+                visitor.verdict(position, stampMs(position), new FraudVerdict("v" + position, click.clickId(), FraudVerdict.Action.VOID, "click farm", click.eventTimeMs(), "fraud"));
             } else {
                 int kind = random.nextInt(1000);
                 AttemptRows row = new AttemptRows(AttemptRows.pack(List.of(click(position - (kind < 30 ? 1 + random.nextLong(kind < 3 ? 6 * anHour : 1000) : 0)))));

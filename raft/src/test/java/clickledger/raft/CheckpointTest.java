@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Story;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -159,7 +159,7 @@ class CheckpointTest extends LedByA {
 
     @Test
     void aCheckpointCarriesTheVotersOfItsOwnEntryEvenJointOnes() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, a, b, d);
         story.spread(a, b);
         a.trim(1);
@@ -210,10 +210,10 @@ class CheckpointTest extends LedByA {
     @Test
     void aCopiedCheckpointDoesNotVouchForADeposedLeadersEntries() {
         Story five = new Story(5);
-        Machine first = five.founder(1);
-        Machine deposed = five.founder(2);
-        Machine copier = five.founder(3);
-        Machine[] voters = {five.founder(4), five.founder(5)};
+        MemberHost first = five.founder(1);
+        MemberHost deposed = five.founder(2);
+        MemberHost copier = five.founder(3);
+        MemberHost[] voters = {five.founder(4), five.founder(5)};
         five.elect(first, deposed, copier, voters[0], voters[1]);
         five.propose(first, "x");
         five.campaign(deposed, voters);
@@ -233,7 +233,7 @@ class CheckpointTest extends LedByA {
         story.spread(a, b);
     }
 
-    private static void copyCheckpoint(Machine from, Machine to) {
+    private static void copyCheckpoint(MemberHost from, MemberHost to) {
         to.save(from.disk().checkpoint());
         to.restore();
         to.sync();

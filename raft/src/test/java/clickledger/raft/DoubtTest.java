@@ -4,9 +4,9 @@ import static clickledger.raft.rig.Story.committed;
 import static clickledger.raft.rig.Story.logged;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.raft.rig.Disk;
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberDisk;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Question;
 import clickledger.raft.rig.Story;
 import java.util.ArrayList;
@@ -16,14 +16,14 @@ import org.junit.jupiter.api.Test;
 /** A member is put back from an image. Each story loses an entry, or stalls, under one simpler reading of the rules. */
 class DoubtTest {
     private Story story;
-    private Machine a;
-    private Machine b;
-    private Machine c;
-    private Machine d;
-    private Machine e;
+    private MemberHost a;
+    private MemberHost b;
+    private MemberHost c;
+    private MemberHost d;
+    private MemberHost e;
 
     /** Of B, just after A's election. */
-    private Disk.Image image;
+    private MemberDisk.Image image;
 
     // The fence.
 
@@ -76,7 +76,7 @@ class DoubtTest {
         story.answer(first, a);
         story.inquire(b, a, c);
         story.run(100, a, b);
-        assertThat(List.of(a, b)).noneMatch(Machine::leads);
+        assertThat(List.of(a, b)).noneMatch(MemberHost::leads);
         assertThat(committed(story.awaitLeader(a, b, c))).containsExactly("x");
     }
 
@@ -125,7 +125,7 @@ class DoubtTest {
         story.elect(b, c, d);
         story.setLearners(b, a);
         story.spread(b, a, c, d);
-        Disk.Image beforeItsVote = c.disk().image();
+        MemberDisk.Image beforeItsVote = c.disk().image();
         stand(a);
         story.roundTrip(a, c);
         List<Letter> late = story.intercept(a, d);
@@ -206,7 +206,7 @@ class DoubtTest {
         ledByA(3);
         story.propose(a, "replaced");
         a.sync();
-        Disk.Image withIt = a.disk().image();
+        MemberDisk.Image withIt = a.disk().image();
         story.elect(b, c);
         story.run(10, a, b, c);
         assertThat(logged(a)).isEmpty();
@@ -225,7 +225,7 @@ class DoubtTest {
         story.propose(a, "only here");
         a.call(Raft::stepDown);
         story.forgetLeader(e);
-        List<Machine> rebooted = List.of(b, c, d);
+        List<MemberHost> rebooted = List.of(b, c, d);
         rebooted.forEach(story::reboot);
         rebooted.forEach(member -> story.inquire(member, a, b, c, d, e));
         assertThat(rebooted).allMatch(it -> it.raft().takesPart() && it.raft().isInDoubt());
@@ -269,9 +269,9 @@ class DoubtTest {
         story.spread(a, b, c);
         story.forgetLeader(a, c);
 
-        for (List<Machine> oneList : List.of(List.of(a, c), List.of(d, e))) {
+        for (List<MemberHost> oneList : List.of(List.of(a, c), List.of(d, e))) {
             story.reboot(b);
-            story.inquire(b, oneList.toArray(Machine[]::new));
+            story.inquire(b, oneList.toArray(MemberHost[]::new));
             assertThat(b.raft().takesPart()).isFalse();
         }
         story.prove(b, a, c, d, e);
@@ -282,7 +282,7 @@ class DoubtTest {
         ledByA(5);
         story.forgetLeader(a, c);
         story.reboot(b);
-        Machine newD = story.newcomer(4);
+        MemberHost newD = story.newcomer(4);
 
         story.inquire(b, a, c, newD);
         assertThat(b.raft().takesPart()).isFalse();
@@ -292,7 +292,7 @@ class DoubtTest {
     @Test
     void toBeNamedAsItsSuccessorIsNotEnough() {
         ledByA(3);
-        Machine newC = story.newcomer(3);
+        MemberHost newC = story.newcomer(3);
         story.changeVoters(a, a, b, newC);
         story.forgetLeader(a);
         story.reboot(b);
@@ -313,8 +313,8 @@ class DoubtTest {
 
         for (int pass = 0; pass < 3; pass++) {
             Question question = story.question(b);
-            for (Machine deleted : List.of(a, c)) {
-                Machine successor = story.newcomer(deleted.id().node());
+            for (MemberHost deleted : List.of(a, c)) {
+                MemberHost successor = story.newcomer(deleted.id().node());
                 successor.call(witness -> witness.testify(question.inquiry().fence(), List.of(), question::answer));
                 successor.sync();
             }
@@ -339,7 +339,7 @@ class DoubtTest {
         ledByA(5);
         story.propose(a, "x");
         story.spread(a, b, c);
-        List<Machine> rest = List.of(b, c, d, e);
+        List<MemberHost> rest = List.of(b, c, d, e);
         rest.forEach(story::reboot);
         rest.forEach(member -> story.inquire(member, b, c, d, e));
 
@@ -378,7 +378,7 @@ class DoubtTest {
 
     private void ledByA(int voters) {
         story = new Story(voters);
-        List<Machine> others = new ArrayList<>();
+        List<MemberHost> others = new ArrayList<>();
         for (int node = 2; node <= voters; node++) {
             others.add(story.founder(node));
         }
@@ -387,7 +387,7 @@ class DoubtTest {
         c = story.founder(3);
         d = voters > 3 ? story.founder(4) : null;
         e = voters > 4 ? story.founder(5) : null;
-        story.elect(a, others.toArray(Machine[]::new));
+        story.elect(a, others.toArray(MemberHost[]::new));
         image = b.disk().image();
     }
 
@@ -430,7 +430,7 @@ class DoubtTest {
     }
 
     /** At once, with no pre-votes. */
-    private void stand(Machine member) {
+    private void stand(MemberHost member) {
         story.deliver(List.of(new Letter(
                 a.id(), member.id(), new Message.TakeOver(member.raft().term()))));
         member.sync();

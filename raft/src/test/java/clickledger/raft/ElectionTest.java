@@ -8,9 +8,9 @@ import static clickledger.raft.rig.Story.logged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Story;
-import clickledger.raft.rig.Text;
+import clickledger.raft.rig.TextCommand;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,13 +18,13 @@ import org.junit.jupiter.api.Test;
 /** Who may lead, and who can't disturb a leader. */
 class ElectionTest {
     private final Story story = new Story(3);
-    private final Machine a = story.founder(1);
-    private final Machine b = story.founder(2);
-    private final Machine c = story.founder(3);
+    private final MemberHost a = story.founder(1);
+    private final MemberHost b = story.founder(2);
+    private final MemberHost c = story.founder(3);
 
     @Test
     void aGroupElectsOneLeaderWhoseFirstEntryNamesTheVoters() {
-        Machine leader = story.awaitLeader(a, b, c);
+        MemberHost leader = story.awaitLeader(a, b, c);
 
         assertThat(leader.raft().term()).isEqualTo(1);
         assertThat(c.log().commitIndex()).isZero();
@@ -34,7 +34,7 @@ class ElectionTest {
     @Test
     void aLoneVoterElectsItselfAndCommitsWithEachSync() {
         Story lone = new Story(1);
-        Machine only = lone.awaitLeader(lone.founder(1));
+        MemberHost only = lone.awaitLeader(lone.founder(1));
 
         lone.propose(only, "x");
         assertThat(committed(only)).isEmpty();
@@ -114,8 +114,8 @@ class ElectionTest {
     @Test
     void aVoteThatIsDeliveredTwiceCountsOnce() {
         Story five = new Story(5);
-        Machine candidate = five.founder(1);
-        Machine voter = five.founder(2);
+        MemberHost candidate = five.founder(1);
+        MemberHost voter = five.founder(2);
         five.timeOut(candidate);
         five.roundTrip(candidate, voter, five.founder(3));
         candidate.sync();
@@ -230,7 +230,7 @@ class ElectionTest {
         story.timeOut(a);
         story.roundTrip(a, b, c);
         a.sync();
-        for (Machine voter : List.of(b, c)) {
+        for (MemberHost voter : List.of(b, c)) {
             story.deliver(a, voter);
             voter.sync();
         }
@@ -272,7 +272,7 @@ class ElectionTest {
         RaftLeader former = a.raft().leader();
         a.call(Raft::stepDown);
 
-        assertThat(former.propose(new Text("x", 0))).isFalse();
+        assertThat(former.propose(new TextCommand("x", 0))).isFalse();
         assertThat(former.read(_ -> {})).isFalse();
         assertThat(former.changeVoters(ids(a, b))).isFalse();
         assertThat(former.transfer(b.id())).isFalse();
@@ -332,14 +332,14 @@ class ElectionTest {
     void twoSurvivorsElectALeaderOverAnyRoundTripThatALeaderCouldOutlast() {
         for (int delay = 1; 2 * delay < Story.QUORUM_TICKS; delay++) {
             Story slow = new Story(3);
-            Machine one = slow.founder(1);
-            Machine two = slow.founder(2);
+            MemberHost one = slow.founder(1);
+            MemberHost two = slow.founder(2);
             List<List<Letter>> sent = new ArrayList<>();
             for (int tick = 0; tick < 200 * ELECTION_TICKS; tick++) {
                 if (tick >= delay) {
                     slow.deliver(sent.get(tick - delay));
                 }
-                for (Machine member : List.of(one, two)) {
+                for (MemberHost member : List.of(one, two)) {
                     member.sync();
                     member.tick();
                     member.tell(RaftLeader::heartbeat);
@@ -357,9 +357,9 @@ class ElectionTest {
 
     @Test
     void disksThatTakeLongerThanAnElectionStillElectALeader() {
-        List<Machine> all = List.of(a, b, c);
+        List<MemberHost> all = List.of(a, b, c);
         for (int tick = 1; tick <= 50 * ELECTION_TICKS; tick++) {
-            for (Machine member : all) {
+            for (MemberHost member : all) {
                 member.tick();
                 member.tell(RaftLeader::heartbeat);
                 all.forEach(other -> story.deliver(member, other));

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Story;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,10 +105,10 @@ class LateWritesTest extends LedByA {
     @Test
     void theEndOfAnOldWriteDoesNotVouchForTheSameEntryWrittenAgain() {
         Story five = new Story(5);
-        Machine first = five.founder(1);
-        Machine second = five.founder(2);
-        Machine slow = five.founder(3);
-        Machine[] voters = {five.founder(4), five.founder(5)};
+        MemberHost first = five.founder(1);
+        MemberHost second = five.founder(2);
+        MemberHost slow = five.founder(3);
+        MemberHost[] voters = {five.founder(4), five.founder(5)};
         five.elect(first, second, slow, voters[0], voters[1]);
         five.propose(first, "x");
         five.deliver(first, slow);

@@ -4,7 +4,7 @@ import static clickledger.raft.rig.Story.UNANSWERED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -78,7 +78,7 @@ class ReadTest extends LedByA {
 
     @Test
     void aLearnerConfirmsNoRead() {
-        Machine learner = story.newcomer(4);
+        MemberHost learner = story.newcomer(4);
         story.setLearners(a, learner);
 
         AtomicLong read = story.read(a);
@@ -89,7 +89,7 @@ class ReadTest extends LedByA {
 
     @Test
     void duringAChangeAReadNeedsAMajorityOfBothLists() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, a, d);
         story.loseAllMail();
 

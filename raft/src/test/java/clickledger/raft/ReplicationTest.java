@@ -9,9 +9,9 @@ import static clickledger.raft.rig.Story.logged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Story;
-import clickledger.raft.rig.Text;
+import clickledger.raft.rig.TextCommand;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,11 +107,11 @@ class ReplicationTest extends LedByA {
     @Test
     void aLargeEntryGoesAloneAndSmallOnesGoTogether() {
         Story roomy = new Story(3, new Tuning(ELECTION_TICKS, 1, 8, 20, 4, 3L * Log.ENTRY_BYTES, 1 << 20));
-        Machine leader = roomy.founder(1);
-        Machine follower = roomy.founder(2);
+        MemberHost leader = roomy.founder(1);
+        MemberHost follower = roomy.founder(2);
         roomy.elect(leader, follower, roomy.founder(3));
         roomy.propose(leader, "1", "2", "3", "4");
-        leader.ask(lead -> lead.propose(new Text("large", 100_000)));
+        leader.ask(lead -> lead.propose(new TextCommand("large", 100_000)));
         roomy.loseAllMail();
 
         roomy.tick(PROBE_TICKS, leader);
@@ -143,7 +143,7 @@ class ReplicationTest extends LedByA {
     @Test
     void aNewLeaderBringsEveryKindOfLogIntoLine() {
         Story five = new Story(5);
-        Machine[] all = IntStream.rangeClosed(1, 5).mapToObj(five::founder).toArray(Machine[]::new);
+        MemberHost[] all = IntStream.rangeClosed(1, 5).mapToObj(five::founder).toArray(MemberHost[]::new);
         five.elect(all[0], all[1], all[2], all[3]);
         five.propose(all[0], "lost 1", "lost 2", "lost 3");
         five.elect(all[1], all[2], all[3]);

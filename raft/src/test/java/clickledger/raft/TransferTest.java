@@ -7,7 +7,7 @@ import static clickledger.raft.rig.Story.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +50,7 @@ class TransferTest extends LedByA {
 
     @Test
     void onlyAnotherVoterCanBeTheHeir() {
-        Machine learner = story.newcomer(4);
+        MemberHost learner = story.newcomer(4);
         story.setLearners(a, learner);
 
         assertThat(story.transfer(a, learner)).isFalse();
@@ -70,7 +70,7 @@ class TransferTest extends LedByA {
 
     @Test
     void aNewVoterCanBeTheHeirWhileTheChangeIsUnderWay() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, b, c, d);
         story.transfer(a, d);
 

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Story;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class VotersTest extends LedByA {
     @Test
     void aLearnerGetsTheLogButItsCopiesCountForNothing() {
-        Machine learner = story.newcomer(4);
+        MemberHost learner = story.newcomer(4);
         story.setLearners(a, learner);
         story.propose(a, "x");
 
@@ -33,7 +33,7 @@ class VotersTest extends LedByA {
 
     @Test
     void aMemberWithAnEmptyLogNeverStands() {
-        Machine newcomer = story.newcomer(4);
+        MemberHost newcomer = story.newcomer(4);
 
         story.run(10 * ELECTION_TICKS, newcomer);
 
@@ -43,9 +43,9 @@ class VotersTest extends LedByA {
     @Test
     void aLoneVoterGrowsToThreeAndShrinksToAnother() {
         Story growing = new Story(1);
-        Machine first = growing.awaitLeader(growing.founder(1));
-        Machine second = growing.newcomer(2);
-        Machine third = growing.newcomer(3);
+        MemberHost first = growing.awaitLeader(growing.founder(1));
+        MemberHost second = growing.newcomer(2);
+        MemberHost third = growing.newcomer(3);
 
         growing.changeVoters(first, first, second, third);
         first.sync();
@@ -60,8 +60,8 @@ class VotersTest extends LedByA {
 
     @Test
     void aJointEntryNeedsAMajorityOfTheOldVotersAndOfTheNew() {
-        Machine d = story.newcomer(4);
-        Machine e = story.newcomer(5);
+        MemberHost d = story.newcomer(4);
+        MemberHost e = story.newcomer(5);
         story.changeVoters(a, a, d, e);
 
         story.settle(a, d, e);
@@ -104,7 +104,7 @@ class VotersTest extends LedByA {
         story.settle(a, b, c);
 
         assertThat(a.leads()).isFalse();
-        assertThat(List.of(b, c)).anyMatch(Machine::leads);
+        assertThat(List.of(b, c)).anyMatch(MemberHost::leads);
         assertThat(committed(b)).containsExactly("x");
     }
 
@@ -140,7 +140,7 @@ class VotersTest extends LedByA {
 
     @Test
     void aNewLeaderFinishesAChangeThatItInherits() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, b, c, d);
         story.deliver(a, b);
 
@@ -189,7 +189,7 @@ class VotersTest extends LedByA {
 
     @Test
     void aVoterThatDoesNotKnowThatItIsOneVotes() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, a, b, d);
         story.spread(a, b);
         assertThat(d.log().lastIndex()).isEqualTo(-1);
@@ -199,7 +199,7 @@ class VotersTest extends LedByA {
 
     @Test
     void aMemberThatMissedAChangeVotesForAStranger() {
-        Machine d = story.newcomer(4);
+        MemberHost d = story.newcomer(4);
         story.changeVoters(a, b, c, d);
         story.settle(a, b, d);
         story.loseAllMail();
@@ -212,7 +212,7 @@ class VotersTest extends LedByA {
     void aChangeThatWaitsForALostNewcomerDoesNotBlockTheNext() {
         story.changeVoters(a, a, b, story.newcomer(3));
         story.spread(a, b);
-        Machine again = story.newcomer(3);
+        MemberHost again = story.newcomer(3);
 
         assertThat(story.changeVoters(a, a, b, again)).isTrue();
         story.spread(a, b, again);
@@ -229,7 +229,7 @@ class VotersTest extends LedByA {
         a.crash();
         a.start();
 
-        Machine leader = story.awaitLeader(a, c);
+        MemberHost leader = story.awaitLeader(a, c);
 
         story.propose(leader, "x");
         story.run(1, a, c);
@@ -242,7 +242,7 @@ class VotersTest extends LedByA {
      */
     @Test
     void aReplacedIncarnationThatReturnsMakesNoSecondHistory() {
-        Machine c2 = story.newcomer(3);
+        MemberHost c2 = story.newcomer(3);
         story.changeVoters(a, a, b, c2);
         story.spread(a, c2);
         story.campaign(a, b, c2);
@@ -251,19 +251,19 @@ class VotersTest extends LedByA {
         assertThat(story.tryPropose(a, "left")).isFalse();
         assertThat(a.log().voters().isJoint()).isTrue();
 
-        Machine right = story.awaitLeader(b, c);
+        MemberHost right = story.awaitLeader(b, c);
         story.propose(right, "right");
         story.run(1, b, c);
         story.run(10 * ELECTION_TICKS, a, c2);
 
-        assertThat(List.of(a, c2)).noneMatch(Machine::leads);
+        assertThat(List.of(a, c2)).noneMatch(MemberHost::leads);
         story.awaitLeader(a, b, c, c2);
         assertThat(committed(a)).containsExactly("right");
     }
 
     @Test
     void twoIncarnationsOnOneNodeAreTwoMembers() {
-        Machine b2 = story.newcomer(2);
+        MemberHost b2 = story.newcomer(2);
         story.setLearners(a, b2);
         story.propose(a, "x");
 

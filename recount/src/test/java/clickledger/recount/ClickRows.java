@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /** Compares the rows that {@link ClickChanges} writes with the model's. */
 final class ClickRows {
-    private record Key(Row.Attempt click, String source, String change) {}
+    private record Key(LogRow.Attempt click, String source, String change) {}
 
     private ClickRows() {}
 
@@ -20,9 +20,9 @@ final class ClickRows {
         Map<Key, List<String>> verdictIds = new HashMap<>();
         List<Key> wanted = new ArrayList<>();
         for (Model.Change change : expected) {
-            Row.Attempt click = change.click();
+            LogRow.Attempt click = change.click();
             wanted.add(new Key(
-                    new Row.Attempt(
+                    new LogRow.Attempt(
                             click.stampMs(),
                             click.clickId(),
                             click.advertiserId(),
@@ -41,7 +41,7 @@ final class ClickRows {
             database.set("rows", Database.parquet(changes.finish().files()));
             database.query("SELECT epoch_ms(received_at), epoch_ms(event_time), * FROM ${rows}", row -> {
                 Key key = new Key(
-                        new Row.Attempt(
+                        new LogRow.Attempt(
                                 row.getLong(1),
                                 row.getString("click_id"),
                                 row.getLong("advertiser_id"),

@@ -23,7 +23,7 @@ final class GrownArchives {
     private final List<Shard> shards = new ArrayList<>();
 
     interface Writer {
-        List<SegmentFiles> write(List<SegmentFiles> before, String tag, List<Row> log);
+        List<SegmentFiles> write(List<SegmentFiles> before, String tag, List<LogRow> log);
     }
 
     /** Its methods give what a simpler rule would recount. */
@@ -60,14 +60,14 @@ final class GrownArchives {
     /** The files are those of an export, which has an inherited one once for each shard that read it. */
     record Outcome(Counts counts, Map<Window, Sums> windows, List<String> files) {}
 
-    GrownArchives(List<Row> log, Path folder, long... birthsMs) {
+    GrownArchives(List<LogRow> log, Path folder, long... birthsMs) {
         this(log, folder, (before, tag, rows) -> TestArchive.write(before, tag, rows, folder, () -> 1000), birthsMs);
     }
 
-    GrownArchives(List<Row> log, Path folder, Writer writer, long... birthsMs) {
+    GrownArchives(List<LogRow> log, Path folder, Writer writer, long... birthsMs) {
         this.folder = folder;
         List<KeyTransfer> history = new ArrayList<>();
-        List<Row> rows = new ArrayList<>();
+        List<LogRow> rows = new ArrayList<>();
         List<SegmentFiles> manifest = List.of();
         for (int shard = 0; shard <= birthsMs.length; shard++) {
             ShardShare young = new ShardShare(shard, 1, List.copyOf(history));
@@ -86,7 +86,7 @@ final class GrownArchives {
                         rows.size()));
             }
             ShardShare share = new ShardShare(shard, 1, List.copyOf(history));
-            List<Row> all = new ArrayList<>(rows);
+            List<LogRow> all = new ArrayList<>(rows);
             all.addAll(stored(log, share.lastKeys(), fenceMs, Long.MAX_VALUE));
             shards.add(new Shard(share, writer.write(manifest, "-" + shard, all)));
         }
@@ -126,7 +126,7 @@ final class GrownArchives {
         return new Outcome(counts, windows, files);
     }
 
-    private static List<Row> stored(List<Row> log, ShardShare.Keys keys, long fromMs, long toMs) {
+    private static List<LogRow> stored(List<LogRow> log, ShardShare.Keys keys, long fromMs, long toMs) {
         return log.stream()
                 .filter(row -> {
                     CRC32C crc = new CRC32C();

@@ -110,10 +110,10 @@ final class ManualSql {
         assertThat(listed).as("duplicates that are listed as clicks").isEmpty();
     }
 
-    private static Set<List<Object>> inEveryShard(Collection<Row.Attempt> clicks) {
+    private static Set<List<Object>> inEveryShard(Collection<LogRow.Attempt> clicks) {
         Set<List<Object>> all = new HashSet<>();
         for (int shard = 0; shard < SHIFTS.size(); shard++) {
-            for (Row.Attempt click : clicks) {
+            for (LogRow.Attempt click : clicks) {
                 all.add(List.of(shard + click.clickId(), click.stampMs()));
             }
         }

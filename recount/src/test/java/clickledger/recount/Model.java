@@ -2,9 +2,9 @@ package clickledger.recount;
 
 import static java.util.stream.Collectors.toCollection;
 
+import clickledger.recount.LogRow.Attempt;
+import clickledger.recount.LogRow.Verdict;
 import clickledger.recount.PeriodRecount.Window;
-import clickledger.recount.Row.Attempt;
-import clickledger.recount.Row.Verdict;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -82,10 +82,10 @@ final class Model {
     private long position;
     private int ties;
 
-    Model(List<Row> log, ZoneId zone, long graceMs) {
+    Model(List<LogRow> log, ZoneId zone, long graceMs) {
         this.zone = zone;
         this.graceMs = graceMs;
-        for (Row row : log) {
+        for (LogRow row : log) {
             switch (row) {
                 case Attempt attempt -> attempt(attempt);
                 case Verdict verdict -> verdict(verdict);

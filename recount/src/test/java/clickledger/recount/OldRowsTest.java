@@ -33,7 +33,7 @@ class OldRowsTest {
 
     private Path folder;
 
-    private final List<Row> log = new ArrayList<>();
+    private final List<LogRow> log = new ArrayList<>();
     private final Set<String> opened = new HashSet<>();
     private List<SegmentFiles> manifest;
 
@@ -48,10 +48,10 @@ class OldRowsTest {
     void aVoidOnAnOldClickOpensOnlyThatClicksFile() {
         for (int i = 0; i < 60; i++) {
             click("c" + i, OLD_MS + i * 3_600_000L - DAY_MS);
-            log.add(new Row.Verdict(OLD_MS + i * 3_600_000L, "c" + i, "v", false, null));
+            log.add(new LogRow.Verdict(OLD_MS + i * 3_600_000L, "c" + i, "v", false, null));
         }
         // A second off, so that it must also know that no other click is nearer.
-        log.add(new Row.Verdict(START_MS, "c24", "w", true, OLD_MS + 1000));
+        log.add(new LogRow.Verdict(START_MS, "c24", "w", true, OLD_MS + 1000));
         archive(10);
         Outcome first = recount();
         opened.clear();
@@ -62,7 +62,7 @@ class OldRowsTest {
 
     @Test
     void carriesOnlyTheEndsOfEachDayOfAChainAndStillFindsItsClick() {
-        log.add(new Row.Attempt(START_MS - 6 * DAY_MS, "probe", 1, 1, START_MS - 6 * DAY_MS, 6));
+        log.add(new LogRow.Attempt(START_MS - 6 * DAY_MS, "probe", 1, 1, START_MS - 6 * DAY_MS, 6));
         for (long stampMs = START_MS - 6 * DAY_MS + 1; stampMs < START_MS + DAY_MS; stampMs += DAY_MS / 10) {
             click("probe", stampMs);
         }
@@ -86,7 +86,7 @@ class OldRowsTest {
         }
         long dayMs = START_MS - 3 * DAY_MS;
         click(twins.getFirst(), dayMs);
-        log.add(new Row.Attempt(dayMs + 1, "probe", 1, 1, dayMs, 6));
+        log.add(new LogRow.Attempt(dayMs + 1, "probe", 1, 1, dayMs, 6));
         click(twins.getFirst(), dayMs + 2);
         for (int day = -2; day <= 0; day++) {
             click("probe", START_MS + day * DAY_MS);
@@ -103,11 +103,11 @@ class OldRowsTest {
             click("c" + i, OLD_MS + i);
         }
         for (int i = 0; i < clicks; i += 255) {
-            log.add(new Row.Verdict(START_MS, "c" + i, "v", true, OLD_MS + i));
+            log.add(new LogRow.Verdict(START_MS, "c" + i, "v", true, OLD_MS + i));
         }
         for (int i = 0; i < 12_000; i++) {
             click("d" + i, OLD_MS + 9 * DAY_MS);
-            log.add(new Row.Verdict(START_MS, "d" + i, "v", true, OLD_MS + 9 * DAY_MS));
+            log.add(new LogRow.Verdict(START_MS, "d" + i, "v", true, OLD_MS + 9 * DAY_MS));
         }
         archive(clicks + 12_000);
 
@@ -122,8 +122,8 @@ class OldRowsTest {
             String clickId = "%036d".formatted(i);
             long stampMs = OLD_MS + i % 3 * DAY_MS;
             click(clickId, stampMs);
-            log.add(new Row.Verdict(START_MS - 9 * DAY_MS, clickId, "earlier", false, null));
-            log.add(new Row.Verdict(START_MS, clickId, "v", true, stampMs));
+            log.add(new LogRow.Verdict(START_MS - 9 * DAY_MS, clickId, "earlier", false, null));
+            log.add(new LogRow.Verdict(START_MS, clickId, "v", true, stampMs));
         }
         archive(Math.min(voids, 100_000));
         // So few are divided only if the plan is for less memory than there is.
@@ -149,7 +149,7 @@ class OldRowsTest {
         Outcome expected = voidOneOldClick();
         log.clear();
         click("restored", OLD_MS);
-        log.add(new Row.Verdict(START_MS, "restored", "v", true, OLD_MS));
+        log.add(new LogRow.Verdict(START_MS, "restored", "v", true, OLD_MS));
         archive(1);
 
         assertThat(recount()).isEqualTo(expected);
@@ -160,7 +160,7 @@ class OldRowsTest {
     @EnumSource
     void noFlippedBitInAnOldFileChangesARow(Kind kind) throws IOException {
         click("c", OLD_MS);
-        log.add(new Row.Verdict(OLD_MS, "c", "v", true, OLD_MS, 7L, Rules.VERSION));
+        log.add(new LogRow.Verdict(OLD_MS, "c", "v", true, OLD_MS, 7L, Rules.VERSION));
         archive(2);
         Path file = folder.resolve(manifest.getFirst().file(kind).name());
         List<Object> row = firstRow(kind, file);
@@ -221,7 +221,7 @@ class OldRowsTest {
 
     private Outcome voidOneOldClick() {
         click("c", OLD_MS);
-        log.add(new Row.Verdict(START_MS, "c", "v", true, OLD_MS));
+        log.add(new LogRow.Verdict(START_MS, "c", "v", true, OLD_MS));
         archive(1);
         Outcome outcome = recount();
         assertThat(outcome).isEqualTo(new Outcome(1, Counts.ZERO, 1, 0));
@@ -235,11 +235,11 @@ class OldRowsTest {
     }
 
     private void click(String clickId, long stampMs) {
-        log.add(new Row.Attempt(stampMs, clickId, 1, 1, stampMs, 5));
+        log.add(new LogRow.Attempt(stampMs, clickId, 1, 1, stampMs, 5));
     }
 
     private void archive(int segmentRows) {
-        log.sort(Comparator.comparingLong(Row::stampMs));
+        log.sort(Comparator.comparingLong(LogRow::stampMs));
         manifest = StoredArchive.write(log, folder, () -> segmentRows);
     }
 

@@ -20,8 +20,8 @@ class PageReaderTest {
     @Test
     void readsIdsThroughTheirDictionariesAndNoticesDamageThere(@TempDir Path folder) throws IOException {
         long[] ads = new SplittableRandom(1).longs(5000, 1, Long.MAX_VALUE).toArray();
-        List<Row> log = IntStream.range(0, 140_000)
-                .<Row>mapToObj(row -> new Row.Attempt(5, "c" + row, ads[row % 700], ads[row % ads.length], 5, 1))
+        List<LogRow> log = IntStream.range(0, 140_000)
+                .<LogRow>mapToObj(row -> new LogRow.Attempt(5, "c" + row, ads[row % 700], ads[row % ads.length], 5, 1))
                 .toList();
         String name = StoredArchive.write(log, folder, log::size)
                 .getFirst()
@@ -52,8 +52,9 @@ class PageReaderTest {
         List<String> ids = Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
                 .limit(1000)
                 .toList();
-        List<Row> log =
-                ids.stream().<Row>map(id -> new Row.Attempt(5, id, 1, 1, 5, 1)).toList();
+        List<LogRow> log = ids.stream()
+                .<LogRow>map(id -> new LogRow.Attempt(5, id, 1, 1, 5, 1))
+                .toList();
         String name = StoredArchive.write(log, folder, log::size)
                 .getFirst()
                 .attempts()

@@ -36,11 +36,11 @@ class PeriodRecountTest {
 
     @Test
     void readsOnlyTheOldDaysThatAVoidPointsTo() {
-        List<Row> log = new ArrayList<>();
+        List<LogRow> log = new ArrayList<>();
         for (int day = -70; day <= 0; day++) {
             log.add(click("c" + day, START_MS + day * DAY_MS + 1000));
         }
-        log.add(new Row.Verdict(START_MS + 2000, "c-40", "v", true, START_MS - 40 * DAY_MS + 1000));
+        log.add(new LogRow.Verdict(START_MS + 2000, "c-40", "v", true, START_MS - 40 * DAY_MS + 1000));
         try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 1))) {
             assertThat(recount.priorPeriods().voided()).isEqualTo(1);
             assertThat(recount.priorPeriods().costMicros()).isEqualTo(BigInteger.valueOf(-5));
@@ -53,8 +53,8 @@ class PeriodRecountTest {
 
     @Test
     void followsAChainOfDuplicatesBackToItsClick() {
-        List<Row> log =
-                new ArrayList<>(List.of(new Row.Attempt(START_MS - 9 * DAY_MS, "c", 1, 1, START_MS - 9 * DAY_MS, 6)));
+        List<LogRow> log = new ArrayList<>(
+                List.of(new LogRow.Attempt(START_MS - 9 * DAY_MS, "c", 1, 1, START_MS - 9 * DAY_MS, 6)));
         for (int day = -8; day <= 0; day++) {
             log.add(click("c", START_MS + day * DAY_MS));
         }
@@ -65,7 +65,7 @@ class PeriodRecountTest {
 
     @Test
     void findsRepeatsInEveryRangeOfIds() {
-        List<Row> log = IntStream.range(0, 420)
+        List<LogRow> log = IntStream.range(0, 420)
                 .mapToObj(i -> click("c" + i % 400, START_MS))
                 .toList();
         List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 100);
@@ -273,15 +273,15 @@ class PeriodRecountTest {
     @Test
     void findsTheOneRepeatThatABackfillsTieLetsThrough() {
         long tiedMs = START_MS + 1000 - DAY_MS - 300_000;
-        Row.Attempt old = new Row.Attempt(tiedMs, "c", 1, 1, tiedMs - 5 * DAY_MS, 7, "outage");
-        List<Row> log = List.of(
+        LogRow.Attempt old = new LogRow.Attempt(tiedMs, "c", 1, 1, tiedMs - 5 * DAY_MS, 7, "outage");
+        List<LogRow> log = List.of(
                 click("c", tiedMs),
                 old,
-                new Row.Attempt(START_MS, "c", 1, 1, old.eventTimeMs(), 7, "outage"),
-                new Row.Verdict(START_MS, "c", "v", true, null),
-                new Row.Verdict(START_MS + 2000, "c", "v", true, null),
-                new Row.Attempt(START_MS + 3000, "c", 1, 1, START_MS - 9 * DAY_MS, 9, "outage"),
-                new Row.Verdict(START_MS + 4000, "c", "v", true, null));
+                new LogRow.Attempt(START_MS, "c", 1, 1, old.eventTimeMs(), 7, "outage"),
+                new LogRow.Verdict(START_MS, "c", "v", true, null),
+                new LogRow.Verdict(START_MS + 2000, "c", "v", true, null),
+                new LogRow.Attempt(START_MS + 3000, "c", 1, 1, START_MS - 9 * DAY_MS, 9, "outage"),
+                new LogRow.Verdict(START_MS + 4000, "c", "v", true, null));
         List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 10);
         try (PeriodRecount recount = start(folder::resolve, TestArchive.LIMITS)) {
             recount.advance(_ -> manifest, Long.MAX_VALUE);
@@ -295,20 +295,20 @@ class PeriodRecountTest {
     void findsTheOneRepeatOfAVoidThatTakesEffect() {
         long heldMs = START_MS + 2000 - 62 * DAY_MS - 1;
         long firstMs = START_MS - 30 * 3_600_000;
-        List<Row> log = new ArrayList<>(List.of(
-                new Row.Verdict(heldMs, "held", "v", true, 5L),
+        List<LogRow> log = new ArrayList<>(List.of(
+                new LogRow.Verdict(heldMs, "held", "v", true, 5L),
                 click("tied", firstMs),
                 click("held", START_MS),
                 click("tied", START_MS)));
         long middleMs = (firstMs + START_MS) / 2;
         for (long stampMs = START_MS + 1000; stampMs <= START_MS + 4000; stampMs += 1000) {
-            log.add(new Row.Verdict(stampMs, "held", "v", true, null));
-            log.add(new Row.Verdict(stampMs, "tied", "v", true, middleMs));
+            log.add(new LogRow.Verdict(stampMs, "held", "v", true, null));
+            log.add(new LogRow.Verdict(stampMs, "tied", "v", true, middleMs));
             if (stampMs == START_MS + 2000) {
-                log.add(new Row.Attempt(stampMs, "tied", 1, 1, middleMs, 5));
+                log.add(new LogRow.Attempt(stampMs, "tied", 1, 1, middleMs, 5));
             } else if (stampMs == START_MS + 3000) {
-                log.add(new Row.Verdict(stampMs, "held", "v", true, 7L));
-                log.add(new Row.Verdict(stampMs, "tied", "v", true, 7L));
+                log.add(new LogRow.Verdict(stampMs, "held", "v", true, 7L));
+                log.add(new LogRow.Verdict(stampMs, "tied", "v", true, 7L));
             }
         }
         try (PeriodRecount recount = recount(TestArchive.write(log, folder, () -> 100))) {
@@ -318,7 +318,7 @@ class PeriodRecountTest {
 
     @Test
     void refusesAVerdictOfRulesThatItDoesNotKnow() {
-        Row newer = new Row.Verdict(START_MS, "c", "v", true, null, null, Rules.VERSION + 1);
+        LogRow newer = new LogRow.Verdict(START_MS, "c", "v", true, null, null, Rules.VERSION + 1);
         assertThatThrownBy(() -> recount(TestArchive.write(List.of(newer), folder, () -> 1)))
                 .hasMessageContaining("need a newer release");
     }
@@ -374,8 +374,8 @@ class PeriodRecountTest {
         return recount;
     }
 
-    private static Row click(String clickId, long stampMs) {
-        return new Row.Attempt(stampMs, clickId, 1, 1, stampMs, 5);
+    private static LogRow click(String clickId, long stampMs) {
+        return new LogRow.Attempt(stampMs, clickId, 1, 1, stampMs, 5);
     }
 
     private PeriodRecount start(Function<String, Path> locate, Limits limits) {

@@ -194,7 +194,7 @@ class QuickRecountTest {
         assertThat(noteOf(lastOfTheDayBefore())).exists();
     }
 
-    private void archive(List<Row> log) {
+    private void archive(List<LogRow> log) {
         manifest = StoredArchive.write(log, folder, () -> 1000);
     }
 
@@ -249,10 +249,10 @@ class QuickRecountTest {
     }
 
     /** Three days up to the cut, with retries and voids after up to half a day, and some attempts of one stuck sender. */
-    private static List<Row> traffic(int clicks, int stuck) {
+    private static List<LogRow> traffic(int clicks, int stuck) {
         SplittableRandom random = new SplittableRandom(clicks);
         long[] ads = random.longs(3000, 1, Long.MAX_VALUE).toArray();
-        List<Row> log = new ArrayList<>();
+        List<LogRow> log = new ArrayList<>();
         for (int i = 0; i < clicks + stuck; i++) {
             long stampMs = BORDERS.cutMs() - 1 - random.nextLong(3 * DAY_MS);
             String id = i < stuck
@@ -260,18 +260,18 @@ class QuickRecountTest {
                     : i % 50_000 == 7 ? "short-" + i : new UUID(random.nextLong(), random.nextLong()).toString();
             long ad = ads[random.nextInt(ads.length)];
             long eventTimeMs = stampMs - random.nextLong(random.nextInt(50) == 0 ? 2 * DAY_MS : 2000);
-            log.add(new Row.Attempt(stampMs, id, ad / 7 + 1, ad, eventTimeMs, random.nextLong(1_000_000_000_000L)));
+            log.add(new LogRow.Attempt(stampMs, id, ad / 7 + 1, ad, eventTimeMs, random.nextLong(1_000_000_000_000L)));
             long laterMs = stampMs + 1 + random.nextLong(DAY_MS / 2);
             if (laterMs < BORDERS.cutMs() && random.nextInt(20) == 0) {
-                Row.Attempt click = (Row.Attempt) log.getLast();
+                LogRow.Attempt click = (LogRow.Attempt) log.getLast();
                 log.add(
                         random.nextInt(4) == 0
-                                ? new Row.Verdict(laterMs, id, "v" + i, true, eventTimeMs)
-                                : new Row.Attempt(
+                                ? new LogRow.Verdict(laterMs, id, "v" + i, true, eventTimeMs)
+                                : new LogRow.Attempt(
                                         laterMs, id, click.advertiserId(), ad, eventTimeMs, click.costMicros()));
             }
         }
-        log.sort(Comparator.comparingLong(Row::stampMs));
+        log.sort(Comparator.comparingLong(LogRow::stampMs));
         return log;
     }
 }

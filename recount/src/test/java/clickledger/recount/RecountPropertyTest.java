@@ -106,7 +106,7 @@ class RecountPropertyTest {
         PeriodBorders borders = borders(seed);
         // With many ids every border is met. With few, a file is read only if the right row asks for it.
         boolean many = seed % 2 == 0 || seed % 7 == 0;
-        List<Row> log = log(seed, many ? 3000 : 8);
+        List<LogRow> log = log(seed, many ? 3000 : 8);
         List<SegmentFiles> manifest = TestArchive.write(log, folder, () -> 1 + random.nextInt(many ? 1500 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
 
@@ -140,10 +140,10 @@ class RecountPropertyTest {
     void shardsThatHandIdsOverAddUpToOne(int seed) throws IOException {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
-        List<Row> log = log(seed, 1500);
+        List<LogRow> log = log(seed, 1500);
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         long[] stampsMs = log.stream()
-                .mapToLong(Row::stampMs)
+                .mapToLong(LogRow::stampMs)
                 .filter(stampMs -> stampMs >= borders.startMs() && stampMs < borders.cutMs())
                 .distinct()
                 .toArray();
@@ -179,11 +179,11 @@ class RecountPropertyTest {
     void aNamedSourceIsWholeAndTheRestAddsUp(int seed) throws IOException {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
-        List<Row> log = log(seed, 900);
+        List<LogRow> log = log(seed, 900);
         int maxRows = List.of(SourceTable.MAX_ROWS, 20, 8, 2).get(seed % 4);
         ServiceDays days = days(period);
         List<Path> tables = new ArrayList<>();
-        for (List<Row> rows : log.stream()
+        for (List<LogRow> rows : log.stream()
                 .collect(
                         Collectors.groupingBy(row -> Math.floorMod(row.clickId().hashCode(), 3)))
                 .values()) {
@@ -244,7 +244,7 @@ class RecountPropertyTest {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
         boolean many = seed % 8 < 2;
-        List<Row> log = log(seed, many ? Integer.getInteger("recount.ids", 1500) : 8);
+        List<LogRow> log = log(seed, many ? Integer.getInteger("recount.ids", 1500) : 8);
         List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(many ? 600 : 1));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         // With no room for indexes it scans the old days.
@@ -302,7 +302,7 @@ class RecountPropertyTest {
     void theQuickRecountAgreesWithTheModelAndCarriesWhatAnExportNeeds(int seed) throws IOException {
         LocalDate period = period(seed);
         PeriodBorders borders = borders(seed);
-        List<Row> log = withNearlyPlainIds(log(seed, 1500), borders);
+        List<LogRow> log = withNearlyPlainIds(log(seed, 1500), borders);
         List<SegmentFiles> manifest = StoredArchive.write(log, folder, () -> 1 + random.nextInt(600));
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         Map<Kind, SegmentFiles.File> carried = new EnumMap<>(Kind.class);
@@ -344,10 +344,10 @@ class RecountPropertyTest {
     @ValueSource(ints = {0, 1, FIRST_BACKFILL_SEED})
     void quickRecountsOfShardsThatHandIdsOverAddUpToOne(int seed) {
         PeriodBorders borders = borders(seed);
-        List<Row> log = withNearlyPlainIds(log(seed, 500), borders);
+        List<LogRow> log = withNearlyPlainIds(log(seed, 500), borders);
         Model model = new Model(log, NEW_YORK, borders.graceMs());
         long[] stampsMs = log.stream()
-                .mapToLong(Row::stampMs)
+                .mapToLong(LogRow::stampMs)
                 .filter(stampMs -> stampMs >= borders.startMs() && stampMs < borders.cutMs())
                 .distinct()
                 .toArray();
@@ -384,17 +384,17 @@ class RecountPropertyTest {
     }
 
     /** Each is a click with retries and a void, and most differ from a plain one in one thing at most. */
-    private List<Row> withNearlyPlainIds(List<Row> others, PeriodBorders borders) {
-        List<Row> log = new ArrayList<>(others);
+    private List<LogRow> withNearlyPlainIds(List<LogRow> others, PeriodBorders borders) {
+        List<LogRow> log = new ArrayList<>(others);
         for (int id = 0; id < 3000; id++) {
             String clickId = "plain-" + id;
             long clickMs = anchor(borders) - (random.nextBoolean() ? 0 : near(new long[] {1000, DAY_MS, HORIZON_MS}));
             long eventTimeMs = clickMs - near(AGES_MS);
             long voidMs = clickMs + near(GAPS_MS);
-            log.add(new Row.Attempt(clickMs, clickId, 1, 1, eventTimeMs, 5));
+            log.add(new LogRow.Attempt(clickMs, clickId, 1, 1, eventTimeMs, 5));
             if (random.nextBoolean()) {
                 long retryMs = clickMs + near(GAPS_MS) * (rarely() ? -1 : 1);
-                log.add(new Row.Attempt(
+                log.add(new LogRow.Attempt(
                         retryMs,
                         clickId,
                         rarely() ? 2 : 1,
@@ -406,13 +406,13 @@ class RecountPropertyTest {
             if (random.nextBoolean()) {
                 Long namedMs = random.nextBoolean() ? null : eventTimeMs + (rarely() ? near(ERRORS_MS) : 0);
                 Long advertiserId = random.nextBoolean() ? null : rarely() ? 2L : 1L;
-                log.add(new Row.Verdict(voidMs, clickId, "v", !rarely(), namedMs, advertiserId, Rules.VERSION));
+                log.add(new LogRow.Verdict(voidMs, clickId, "v", !rarely(), namedMs, advertiserId, Rules.VERSION));
                 if (random.nextInt(4) == 0) {
-                    log.add(new Row.Verdict(voidMs - near(GAPS_MS), clickId, "v", random.nextBoolean(), null));
+                    log.add(new LogRow.Verdict(voidMs - near(GAPS_MS), clickId, "v", random.nextBoolean(), null));
                 }
             }
         }
-        log.sort(Comparator.comparingLong(Row::stampMs));
+        log.sort(Comparator.comparingLong(LogRow::stampMs));
         return log;
     }
 
@@ -446,14 +446,14 @@ class RecountPropertyTest {
                 startMs(period(seed)), startMs(period(seed).plusDays(1)), GRACES_MS[seed % GRACES_MS.length]);
     }
 
-    private List<Row> log(int seed, int ids) {
+    private List<LogRow> log(int seed, int ids) {
         random = new Random(seed * 7919L);
         backfills = seed >= FIRST_BACKFILL_SEED;
-        List<Row> log = new ArrayList<>();
+        List<LogRow> log = new ArrayList<>();
         for (int id = 0; id < ids; id++) {
             log.addAll(story(SenderTexts.id(id), borders(seed)));
         }
-        log.sort(Comparator.comparingLong(Row::stampMs));
+        log.sort(Comparator.comparingLong(LogRow::stampMs));
         return log;
     }
 
@@ -488,7 +488,7 @@ class RecountPropertyTest {
     }
 
     /** The rows of one id, moved in time so that a late one of them lies on a border of the period. */
-    private List<Row> story(String clickId, PeriodBorders borders) {
+    private List<LogRow> story(String clickId, PeriodBorders borders) {
         long[] stampsMs = new long[1 + random.nextInt(8)];
         // Some start with two clicks that are close enough for a void to fall between them.
         boolean reused = random.nextInt(8) == 0;
@@ -502,7 +502,7 @@ class RecountPropertyTest {
                                     : near(backfills && random.nextInt(3) == 0 ? BACKFILL_GAPS_MS : GAPS_MS)));
         }
         long shiftMs = anchor(borders) - stampsMs[Math.max(0, stampsMs.length - 1 - random.nextInt(2))];
-        List<Row> rows = new ArrayList<>();
+        List<LogRow> rows = new ArrayList<>();
         List<Long> eventTimesMs = new ArrayList<>();
         long upgradeMs =
                 shiftMs + (random.nextInt(3) == 0 ? stampsMs[random.nextInt(stampsMs.length)] + random.nextInt(2) : 0);
@@ -510,7 +510,7 @@ class RecountPropertyTest {
             long stampMs = relativeMs + shiftMs;
             Long knownMs = eventTimesMs.isEmpty() ? null : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
             if (!(reused && rows.size() < 2) && random.nextInt(rows.isEmpty() ? 4 : 2) == 0) {
-                Row verdict = verdict(stampMs, clickId, rows, eventTimesMs, stampMs < upgradeMs ? 1 : Rules.VERSION);
+                LogRow verdict = verdict(stampMs, clickId, rows, eventTimesMs, stampMs < upgradeMs ? 1 : Rules.VERSION);
                 rows.addAll(Collections.nCopies(random.nextInt(8) == 0 ? 3 : 1, verdict));
             } else {
                 boolean backfilled = backfills && stampMs >= upgradeMs && random.nextBoolean();
@@ -520,7 +520,7 @@ class RecountPropertyTest {
                                 ? knownMs + near(ERRORS_MS)
                                 : stampMs - near(BACKFILL_AGES_MS);
                 eventTimesMs.add(eventTimeMs);
-                rows.add(new Row.Attempt(
+                rows.add(new LogRow.Attempt(
                         stampMs,
                         clickId,
                         random.nextInt(4) == 0 ? ADVERTISERS[random.nextInt(ADVERTISERS.length)] : 1,
@@ -534,7 +534,7 @@ class RecountPropertyTest {
     }
 
     /** Often with the content of an earlier verdict, or with a time beside an attempt's or halfway between two. */
-    private Row verdict(long stampMs, String clickId, List<Row> earlier, List<Long> eventTimesMs, int version) {
+    private LogRow verdict(long stampMs, String clickId, List<LogRow> earlier, List<Long> eventTimesMs, int version) {
         LongSupplier knownMs =
                 () -> eventTimesMs.isEmpty() ? stampMs : eventTimesMs.get(random.nextInt(eventTimesMs.size()));
         Long eventTimeMs = switch (random.nextInt(5)) {
@@ -547,13 +547,14 @@ class RecountPropertyTest {
             default -> knownMs.getAsLong() + near(ERRORS_MS);
         };
         Long advertiserId = version > 1 && random.nextInt(4) == 0 ? ADVERTISERS[random.nextInt(2)] : null;
-        if (!earlier.isEmpty() && earlier.get(random.nextInt(earlier.size())) instanceof Row.Verdict repeated) {
+        if (!earlier.isEmpty() && earlier.get(random.nextInt(earlier.size())) instanceof LogRow.Verdict repeated) {
             eventTimeMs = repeated.eventTimeMs();
             advertiserId = random.nextInt(4) == 0 ? advertiserId : repeated.advertiserId();
         }
         // Two for each click id, from one family.
         String verdictId = SenderTexts.text(Math.floorMod(clickId.hashCode(), 1000) + 112 * random.nextInt(2));
-        return new Row.Verdict(stampMs, clickId, verdictId, random.nextInt(3) > 0, eventTimeMs, advertiserId, version);
+        return new LogRow.Verdict(
+                stampMs, clickId, verdictId, random.nextInt(3) > 0, eventTimeMs, advertiserId, version);
     }
 
     private long anchor(PeriodBorders borders) {

@@ -56,12 +56,12 @@ class RowDigestsTest {
     }
 
     private SegmentFiles write() {
-        List<Row> log = new ArrayList<>();
+        List<LogRow> log = new ArrayList<>();
         for (int i = 0; i < IDS; i++) {
-            log.add(new Row.Attempt(START_MS, SenderTexts.id(i), 1, 1, START_MS, 5));
+            log.add(new LogRow.Attempt(START_MS, SenderTexts.id(i), 1, 1, START_MS, 5));
         }
         for (int i = 0; i < IDS / 2; i++) {
-            log.add(new Row.Verdict(START_MS, SenderTexts.id(i), SenderTexts.text(i), true, START_MS));
+            log.add(new LogRow.Verdict(START_MS, SenderTexts.id(i), SenderTexts.text(i), true, START_MS));
         }
         return StoredArchive.write(log, folder, log::size).getFirst();
     }

@@ -8,7 +8,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.disk.DiskFileStore;
@@ -26,13 +26,13 @@ final class StoredArchive {
 
     private StoredArchive() {}
 
-    static List<SegmentFiles> write(List<Row> log, Path folder, IntSupplier segmentRows) {
+    static List<SegmentFiles> write(List<LogRow> log, Path folder, IntSupplier segmentRows) {
         return write(List.of(), log, folder, segmentRows, new ParquetArchive()::write);
     }
 
     /** Goes on behind the segments that hold the log's start. */
     static List<SegmentFiles> write(
-            List<SegmentFiles> before, List<Row> log, Path folder, IntSupplier segmentRows, Writer writer) {
+            List<SegmentFiles> before, List<LogRow> log, Path folder, IntSupplier segmentRows, Writer writer) {
         List<SegmentFiles> segments = new ArrayList<>(before);
         try (DiskFileStore store = new DiskFileStore(folder)) {
             for (int first = before.isEmpty() ? 0 : (int) before.getLast().endPosition(), end;
@@ -64,11 +64,11 @@ final class StoredArchive {
         return (position + field) % 7 == 0 ? null : SenderTexts.text((int) (position + 500L * field) % 2000);
     }
 
-    private record Rows(long number, long firstPosition, List<Row> rows) implements RawSegment {
+    private record Rows(long number, long firstPosition, List<LogRow> rows) implements RawSegment {
         @Override
         public SegmentInfo info() {
             int attempts =
-                    (int) rows.stream().filter(Row.Attempt.class::isInstance).count();
+                    (int) rows.stream().filter(LogRow.Attempt.class::isInstance).count();
             return new SegmentInfo(
                     number,
                     firstPosition,
@@ -76,7 +76,7 @@ final class StoredArchive {
                     rows.size() - attempts,
                     rows.getFirst().stampMs(),
                     rows.getLast().stampMs(),
-                    rows.stream().anyMatch(row -> row instanceof Row.Attempt a && a.backfill() != null)
+                    rows.stream().anyMatch(row -> row instanceof LogRow.Attempt a && a.backfill() != null)
                             ? new SegmentInfo.Backfilled(0, Long.MAX_VALUE)
                             : null);
         }
@@ -84,9 +84,9 @@ final class StoredArchive {
         @Override
         public void scan(Visitor visitor) {
             long position = firstPosition;
-            for (Row row : rows) {
+            for (LogRow row : rows) {
                 switch (row) {
-                    case Row.Attempt a -> {
+                    case LogRow.Attempt a -> {
                         AttemptRows packed = new AttemptRows(AttemptRows.pack(List.of(new Attempt(
                                 a.clickId(),
                                 a.advertiserId(),
@@ -98,14 +98,14 @@ final class StoredArchive {
                         packed.next();
                         visitor.attempt(position++, a.stampMs(), packed);
                     }
-                    case Row.Verdict v ->
+                    case LogRow.Verdict v ->
                         visitor.verdict(
                                 position++,
                                 v.stampMs(),
-                                new Verdict(
+                                new FraudVerdict(
                                         v.verdictId(),
                                         v.clickId(),
-                                        v.isVoid() ? Verdict.Action.VOID : Verdict.Action.RETRACT,
+                                        v.isVoid() ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT,
                                         text(position, 1),
                                         v.eventTimeMs(),
                                         SenderTexts.text((int) position % 2000),

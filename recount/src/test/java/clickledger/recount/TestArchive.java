@@ -16,13 +16,13 @@ final class TestArchive {
 
     private TestArchive() {}
 
-    static List<SegmentFiles> write(List<Row> log, Path folder, IntSupplier segmentRows) {
+    static List<SegmentFiles> write(List<LogRow> log, Path folder, IntSupplier segmentRows) {
         return write(List.of(), "", log, folder, segmentRows);
     }
 
     /** Goes on behind the segments that hold the log's start. The new files' names end with the tag. */
     static List<SegmentFiles> write(
-            List<SegmentFiles> before, String tag, List<Row> log, Path folder, IntSupplier segmentRows) {
+            List<SegmentFiles> before, String tag, List<LogRow> log, Path folder, IntSupplier segmentRows) {
         List<SegmentFiles> segments = new ArrayList<>(before);
         try (Database database = new Database(LIMITS, folder.resolve("spill"))) {
             for (int first = before.isEmpty() ? 0 : (int) before.getLast().endPosition(), end;
@@ -33,12 +33,12 @@ final class TestArchive {
                 List<String> verdicts = new ArrayList<>();
                 // The release that had the first rules wrote fewer columns.
                 boolean isOld = log.subList(first, end).stream()
-                        .noneMatch(row -> row instanceof Row.Verdict verdict && verdict.version() > 1);
+                        .noneMatch(row -> row instanceof LogRow.Verdict verdict && verdict.version() > 1);
                 boolean backfills = log.subList(first, end).stream()
-                        .anyMatch(row -> row instanceof Row.Attempt attempt && attempt.backfill() != null);
+                        .anyMatch(row -> row instanceof LogRow.Attempt attempt && attempt.backfill() != null);
                 for (int position = first; position < end; position++) {
-                    Row row = log.get(position);
-                    (row instanceof Row.Attempt ? attempts : verdicts).add(values(position, row, isOld, backfills));
+                    LogRow row = log.get(position);
+                    (row instanceof LogRow.Attempt ? attempts : verdicts).add(values(position, row, isOld, backfills));
                 }
                 int number = segments.size();
                 segments.add(new SegmentFiles(
@@ -63,9 +63,9 @@ final class TestArchive {
         return segments;
     }
 
-    private static String values(long position, Row row, boolean isOld, boolean backfills) {
+    private static String values(long position, LogRow row, boolean isOld, boolean backfills) {
         String rest = switch (row) {
-            case Row.Attempt a ->
+            case LogRow.Attempt a ->
                 "%d::BIGINT, %d::BIGINT, %d::BIGINT, %d::BIGINT, %s"
                                 .formatted(
                                         a.advertiserId(),
@@ -74,7 +74,7 @@ final class TestArchive {
                                         a.costMicros(),
                                         a.source() == null ? "NULL::VARCHAR" : text(a.source()))
                         + (!backfills ? "" : a.backfill() == null ? ", NULL" : ", " + text(a.backfill()));
-            case Row.Verdict v ->
+            case LogRow.Verdict v ->
                 "%s, '%s', %d::BIGINT".formatted(text(v.verdictId()), v.isVoid() ? "void" : "retract", v.eventTimeMs())
                         + (isOld ? "" : ", %d::BIGINT, %d::BIGINT".formatted(v.advertiserId(), v.version()));
         };

@@ -12,9 +12,9 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.Arrays;
@@ -39,8 +39,8 @@ class AbsentFilesTest {
     private Scheduler scheduler;
     private World world;
     private Inspector inspector;
-    private Node first;
-    private Node third;
+    private SimulatedNode first;
+    private SimulatedNode third;
     private boolean readsAtOpening;
 
     @BeforeEach
@@ -50,11 +50,11 @@ class AbsentFilesTest {
 
     @Test
     void aNodeWithANewColdDiskThatStartsBeforeTheOthersIsReadyOnlyWithItsFiles() {
-        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(SimulatedNode::crash);
         COLD.forEach(first.dataDisk()::takeTargetAway);
         first.start();
         scheduler.runFor(5000);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
 
         await(first::ready);
 
@@ -88,11 +88,11 @@ class AbsentFilesTest {
     void everyNodeKeepsNamingTheLostFileThatKeepsItsReplicaFromStarting() {
         readsAtOpening = true;
         String lost = COLD.getLast();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             node.dataDisk().flipBit(lost);
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
 
         await(() -> world.nodes().stream().allMatch(node -> node.report().replicaFailures() > 1));
 
@@ -154,10 +154,10 @@ class AbsentFilesTest {
 
     @Test
     void alsoIfTheyCameWhileItsReplicaDidNotRun() {
-        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(SimulatedNode::crash);
         world.nodes().forEach(node -> COLD.forEach(node.dataDisk()::takeTargetAway));
         first.setScrubsSlowly(true);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
         await(first::ready);
         scheduler.runFor(10_000);
         first.crash();
@@ -173,8 +173,8 @@ class AbsentFilesTest {
     @Test
     void noReplicaMovesWhileTheColdDiskIsAway() {
         writeTheDays(4);
-        List<Member> before = world.group(SHARD).members();
-        Node leaving = before.getFirst().node();
+        List<SimulatedMember> before = world.group(SHARD).members();
+        SimulatedNode leaving = before.getFirst().node();
         before.forEach(member -> COLD.forEach(member.node().dataDisk()::takeTargetAway));
         BooleanSupplier hasLeft = () -> !leaving.dataDisk().exists(COLD.getFirst());
 
@@ -189,11 +189,11 @@ class AbsentFilesTest {
 
     @Test
     void nodesThatStartWhileTheirColdDiskHangsServeButAreNotHealthy() {
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             COLD.forEach(path -> node.dataDisk().setHanging(path, true));
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
 
         inspector.ask(SHARD, new NumberList.Add(NUMBERS, 0));
         assertThat(scheduler.runUntil(() -> isHealthy(first), 30_000)).isFalse();
@@ -205,13 +205,13 @@ class AbsentFilesTest {
 
     @Test
     void linksWithoutAChecksumOutliveAStartWithoutTheColdDisk() {
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             COLD.forEach(node.dataDisk()::makeUnvouched);
             COLD.forEach(node.dataDisk()::takeTargetAway);
         }
-        world.nodes().forEach(Node::start);
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        world.nodes().forEach(SimulatedNode::start);
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         assertThat(scheduler.runUntil(() -> world.nodes().stream().anyMatch(DiskFaults::isHealthy), 30_000))
                 .isFalse();
 
@@ -224,12 +224,12 @@ class AbsentFilesTest {
     @Test
     void aLinkWithoutAChecksumThatLeadsToOtherBytesIsDropped() {
         String path = COLD.getLast();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             node.dataDisk().makeUnvouched(path);
             node.dataDisk().flipBit(path);
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
 
         await(first::ready);
 
@@ -253,7 +253,7 @@ class AbsentFilesTest {
     @Test
     void aLinkThatACopySetAsideComesBackThoughItsTargetIsAway() throws IOException {
         String path = COLD.getLast();
-        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(SimulatedNode::crash);
         first.start();
         first.dataDisk().takeTargetAway(path);
         first.dataDisk().replace(SHARD + "/copying", new byte[] {1});
@@ -306,7 +306,7 @@ class AbsentFilesTest {
             inspector.ask(SHARD, new NumberList.Add(number, 1000));
         }
         scheduler.runFor(3000);
-        world.nodes().forEach(Node::crash);
+        world.nodes().forEach(SimulatedNode::crash);
         String path = SHARD + "/files/numbers-" + (FILES + 2) + FileStore.ARCHIVE_SUFFIX;
         first.dataDisk().flipBit(path);
         byte[] own = third.dataDisk().peek(SHARD + "/checkpoint");
@@ -329,8 +329,8 @@ class AbsentFilesTest {
     void aCopyWaitsForAVoterThatHasYetToWriteTheFile() {
         third.crash();
         inspector.ask(SHARD, new NumberList.Read(true));
-        Node leader = world.group(SHARD).leaders().getFirst().node();
-        Node stalled = world.node(3 - leader.id());
+        SimulatedNode leader = world.group(SHARD).leaders().getFirst().node();
+        SimulatedNode stalled = world.node(3 - leader.id());
         stalled.setLateApplying(1);
         addAHundredNumbers(NUMBERS);
         String path = SHARD + "/files/numbers-" + (FILES + 2) + FileStore.ARCHIVE_SUFFIX;
@@ -561,7 +561,7 @@ class AbsentFilesTest {
 
     private void writeTheDays(int nodes) {
         writeTheDaysOnSoundDisks(nodes);
-        world.nodes().forEach(Node::expectDamage);
+        world.nodes().forEach(SimulatedNode::expectDamage);
     }
 
     private void writeTheDaysOnSoundDisks(int nodes) {
@@ -587,7 +587,7 @@ class AbsentFilesTest {
         third.start();
     }
 
-    private Member replica(Node node) {
+    private SimulatedMember replica(SimulatedNode node) {
         return world.group(SHARD).on(node.id());
     }
 

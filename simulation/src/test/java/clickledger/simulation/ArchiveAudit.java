@@ -14,7 +14,7 @@ import clickledger.core.clicks.archive.ReadManifest;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ShardMap;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,7 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
 
     private List<ArchivedSegment> agreedManifest(ShardId shard, long endMs) {
         List<ArchivedSegment> agreed = null;
-        for (Member member : inspector.world().group(shard).members()) {
+        for (SimulatedMember member : inspector.world().group(shard).members()) {
             ArchiveManifest manifest = inspector.await(
                     shard,
                     member,
@@ -81,7 +81,7 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
 
     private List<ArchiveRows.Row> rowsOf(ShardId shard, List<ArchivedSegment> segments) {
         BillingCalendar calendar = inspector.world().spec().calendar();
-        Member holder = inspector.world().group(shard).members().getFirst();
+        SimulatedMember holder = inspector.world().group(shard).members().getFirst();
         List<ArchiveRows.Row> rows = new ArrayList<>(
                 archive.droppedBefore(segments, inspector.world().shardMap().ancestryOf(shard)));
         for (ArchivedSegment segment : segments) {
@@ -111,7 +111,7 @@ record ArchiveAudit(Inspector inspector, ArchiveRows archive, Writers writers) {
                 inspector.ask(shard, new ReadClickStatus()).counters();
         inspector.checkEqual(
                 leaders.attempts() + leaders.verdicts(), (long) archivedRows, ARCHIVE_IS_WHOLE, shard + "'s row count");
-        for (Member member : inspector.world().group(shard).members()) {
+        for (SimulatedMember member : inspector.world().group(shard).members()) {
             ClickShardStatus own = inspector.await(shard, member, new ReadClickStatus(), _ -> true);
             inspector.checkEqual(own.counters(), leaders, REPLICAS_AGREE, "a follower's count of " + shard);
         }

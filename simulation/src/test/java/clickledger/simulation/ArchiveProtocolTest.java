@@ -32,9 +32,9 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.MiswritingArchive;
@@ -97,8 +97,8 @@ class ArchiveProtocolTest {
     @Test
     void aBurstOfSegmentsIsWrittenOnceIfMemoryLasts() {
         memoryLasts = true;
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
         fill(6);
 
         assertEveryNodeHoldsExactlyTheListedFiles(6);
@@ -107,7 +107,7 @@ class ArchiveProtocolTest {
 
     @Test
     void aLeaderThatWritesSegmentsToFreeMemoryDoesNotWriteThemAgain() {
-        Node leader = leader();
+        SimulatedNode leader = leader();
         backgroundResumes = new CompletableFuture<>();
         fill(12);
         assertThat(writers).as("with no background, so on the loop").contains(leader.id());
@@ -133,7 +133,7 @@ class ArchiveProtocolTest {
 
     @Test
     void aLeaderThatCannotWriteHasAnotherNodeDoItAndCopiesTheFile() {
-        Node leader = leader();
+        SimulatedNode leader = leader();
         cannotWrite.add(leader.id());
         fill(1);
 
@@ -169,8 +169,8 @@ class ArchiveProtocolTest {
         assertThat(world.group(SHARD).members())
                 .allMatch(member -> member.disk().checkpoint() == null);
 
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
         cannotFetch.clear();
 
         assertEveryNodeHoldsExactlyTheListedFiles(2);
@@ -200,7 +200,7 @@ class ArchiveProtocolTest {
 
         assertEveryNodeHoldsExactlyTheListedFiles(1);
         ArchivedSegment listed = inspector.ask(SHARD, WHOLE).segments().getFirst();
-        for (Member member : world.group(SHARD).members()) {
+        for (SimulatedMember member : world.group(SHARD).members()) {
             assertThat(IntStream.range(0, attempts.size())
                             .mapToObj(row -> new ParquetArchive()
                                     .open(member.disk().files(), listed)
@@ -228,8 +228,8 @@ class ArchiveProtocolTest {
         assertEveryNodeHoldsExactlyTheListedFiles(1);
         cannotFetch.addAll(List.of(1, 2, 3));
 
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
 
         assertEveryNodeHoldsExactlyTheListedFiles(1);
         assertThat(writers).hasSize(1);
@@ -290,7 +290,7 @@ class ArchiveProtocolTest {
     void aWrongRowIsCaughtAndItsWriterStartsAgainFromTheLog() {
         // Until the others serve, no copy succeeds, and the wrong file would be passed over without a check.
         world.group(SHARD).members().forEach(member -> inspector.await(SHARD, member, WHOLE, _ -> true));
-        Node first = leader();
+        SimulatedNode first = leader();
         stopsAreExpected = true;
         wrongWrites = 1;
         fill(1);
@@ -332,7 +332,7 @@ class ArchiveProtocolTest {
 
     @Test
     void aCarriedFileIsKeptOnlyOnceAMajorityHasIt() {
-        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        SimulatedMember writer = world.group(SHARD).on(leader().id() % 3 + 1);
         FileRef file = carriedBy(writer);
         world.nodes().forEach(node -> cannotFetch.add(node.id()));
 
@@ -344,18 +344,18 @@ class ArchiveProtocolTest {
 
     @Test
     void aCarriedFileReachesTheCheckpointOfEveryReplica() {
-        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
-        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        SimulatedMember writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        SimulatedMember late = world.group(SHARD).on(writer.node().id() % 3 + 1);
         FileRef file = carriedBy(writer);
         cannotFetch.add(late.node().id());
         inspector.ask(SHARD, keep(file, writer));
         inspector.ask(SHARD, keep(file, writer));
         fill(1);
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
         cannotFetch.clear();
 
-        List<Member> members = world.group(SHARD).members();
+        List<SimulatedMember> members = world.group(SHARD).members();
         assertThat(scheduler.runUntil(() -> members.stream().allMatch(member -> names(member, file)), 60_000))
                 .isTrue();
         assertThat(members).allMatch(member -> member.disk().has(file));
@@ -364,8 +364,8 @@ class ArchiveProtocolTest {
     /** An operator who saw it serve could take the next holder's disk away, and the log can't give the file again. */
     @Test
     void aReplicaThatStartsServesOnlyOnceItHasTheCarriedFiles() {
-        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
-        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        SimulatedMember writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        SimulatedMember late = world.group(SHARD).on(writer.node().id() % 3 + 1);
         FileRef file = carriedBy(writer);
         cannotFetch.add(late.node().id());
         inspector.ask(SHARD, keep(file, writer));
@@ -381,8 +381,8 @@ class ArchiveProtocolTest {
 
     @Test
     void aReplicaThatHasStoppedWaitingForACarriedFileNamesItAndGetsItLater() {
-        Member writer = world.group(SHARD).on(leader().id() % 3 + 1);
-        Member late = world.group(SHARD).on(writer.node().id() % 3 + 1);
+        SimulatedMember writer = world.group(SHARD).on(leader().id() % 3 + 1);
+        SimulatedMember late = world.group(SHARD).on(writer.node().id() % 3 + 1);
         FileRef file = carriedBy(writer);
         cannotFetch.add(late.node().id());
         inspector.ask(SHARD, keep(file, writer));
@@ -404,9 +404,9 @@ class ArchiveProtocolTest {
         Scheduler time = new Scheduler(1);
         World four = new World(time, spec(), 4, Product.withRoster(this::open, World.founding(spec(), 4)));
         Inspector asking = new Inspector(four);
-        List<Member> members = four.group(SHARD).members();
-        Member leaving = members.getFirst();
-        Member successor = four.nodes().stream()
+        List<SimulatedMember> members = four.group(SHARD).members();
+        SimulatedMember leaving = members.getFirst();
+        SimulatedMember successor = four.nodes().stream()
                 .map(node -> four.group(SHARD).on(node.id()))
                 .filter(member -> !members.contains(member))
                 .findAny()
@@ -424,7 +424,7 @@ class ArchiveProtocolTest {
     }
 
     private void archiveThoughTheWriterDies() {
-        Node first = leader();
+        SimulatedNode first = leader();
         first.crashWhen(step -> step.contains("wrote attempts-"));
         fill(1);
 
@@ -433,16 +433,16 @@ class ArchiveProtocolTest {
         assertThat(writers).startsWith(first.id());
     }
 
-    private static boolean names(Member member, FileRef file) {
+    private static boolean names(SimulatedMember member, FileRef file) {
         Checkpoint checkpoint = member.disk().checkpoint();
         return checkpoint != null && checkpoint.files().contains(file);
     }
 
-    private static FileRef carriedBy(Member member) {
+    private static FileRef carriedBy(SimulatedMember member) {
         return member.disk().put(ArchiveNames.ofCarried("attempts", SHARD, 20_000, "0".repeat(64)), new byte[] {1, 2});
     }
 
-    private static RecountEvidence.Keep keep(FileRef file, Member from) {
+    private static RecountEvidence.Keep keep(FileRef file, SimulatedMember from) {
         return new RecountEvidence.Keep(List.of(file), from.node().id());
     }
 
@@ -456,7 +456,7 @@ class ArchiveProtocolTest {
 
     private void assertEveryClickCostsOne() {
         ArchivedSegment listed = inspector.ask(SHARD, WHOLE).segments().getFirst();
-        for (Member member : world.group(SHARD).members()) {
+        for (SimulatedMember member : world.group(SHARD).members()) {
             ArchivedRows.Reader rows = new ParquetArchive().open(member.disk().files(), listed);
             assertThat(IntStream.range(0, SEGMENT_ROWS)
                             .mapToLong(row -> rows.clickAt(row).costMicros()))
@@ -464,11 +464,11 @@ class ArchiveProtocolTest {
         }
     }
 
-    private Node leader() {
-        List<Member> members = world.group(SHARD).members();
-        scheduler.runUntil(() -> members.stream().anyMatch(Member::believesItLeads), 10_000);
+    private SimulatedNode leader() {
+        List<SimulatedMember> members = world.group(SHARD).members();
+        scheduler.runUntil(() -> members.stream().anyMatch(SimulatedMember::believesItLeads), 10_000);
         return members.stream()
-                .filter(Member::believesItLeads)
+                .filter(SimulatedMember::believesItLeads)
                 .findFirst()
                 .orElseThrow()
                 .node();
@@ -488,7 +488,7 @@ class ArchiveProtocolTest {
     }
 
     private void assertEveryNodeHoldsExactlyTheListedFiles(int segments) {
-        for (Member member : world.group(SHARD).members()) {
+        for (SimulatedMember member : world.group(SHARD).members()) {
             ArchiveManifest manifest = inspector.await(
                     SHARD,
                     member,
@@ -564,7 +564,7 @@ class ArchiveProtocolTest {
                 return orStop.apply(work);
             }
             restarted.add(context.node());
-            Node node = world.nodes().get(context.node() - 1);
+            SimulatedNode node = world.nodes().get(context.node() - 1);
             scheduler.after(0, () -> {
                 node.crash();
                 node.start();

@@ -6,7 +6,7 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.Ancestry;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.storage.archive.ParquetArchive;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +32,7 @@ final class ArchiveRows {
                 }
 
                 @Override
-                public void verdict(long position, long stampMs, Verdict verdict) {
+                public void verdict(long position, long stampMs, FraudVerdict verdict) {
                     rows.add(new Row(position, stampMs, verdict));
                 }
             });

@@ -8,8 +8,8 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,7 +45,7 @@ final class BadLinkSchedule {
     private final SplittableRandom random;
     private final Map<Pair, Long> movedMs = new HashMap<>();
     private final Map<Pair, Long> watermarksMs = new HashMap<>();
-    private Node gateway;
+    private SimulatedNode gateway;
     private int clicks;
 
     BadLinkSchedule(long seed) {
@@ -115,7 +115,7 @@ final class BadLinkSchedule {
 
     private boolean hasCommonNeighbour(Set<Integer> ends, Set<Set<Integer>> broken) {
         return world.nodes().stream()
-                .map(Node::id)
+                .map(SimulatedNode::id)
                 .filter(third -> !ends.contains(third))
                 .anyMatch(third -> ends.stream().noneMatch(end -> broken.contains(Set.of(end, third))));
     }
@@ -124,7 +124,7 @@ final class BadLinkSchedule {
         long startMs = scheduler.nowMs();
         List<List<String>> settled = List.of();
         while (scheduler.nowMs() < startMs + BROKEN_MS) {
-            for (Node node : world.nodes()) {
+            for (SimulatedNode node : world.nodes()) {
                 gateway = node;
                 for (ShardId shard : world.shardMap().clickShards()) {
                     schedule.writers().sendAttempts(List.of(attemptOf(shard)));
@@ -170,7 +170,7 @@ final class BadLinkSchedule {
         });
     }
 
-    private void readWatermark(Node node, ShardId shard) {
+    private void readWatermark(SimulatedNode node, ShardId shard) {
         Pair pair = new Pair(node.id(), shard);
         var _ = node.router().callLeader(shard, new ReadStatus(), CLICK_GAP_MS).thenAccept(status -> {
             if (status.watermarkMs() > watermarksMs.getOrDefault(pair, 0L)) {

@@ -15,7 +15,7 @@ import clickledger.core.ledger.LedgerEntry;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -24,8 +24,8 @@ import clickledger.core.replica.Shards;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.KnownIssue;
@@ -128,7 +128,7 @@ class BelievedLeaderTest {
             }
             return WrongValue.LEDGER_ENTRY.in(real, trigger).open(context, checkpoint);
         });
-        for (Node follower : followers(LEDGER)) {
+        for (SimulatedNode follower : followers(LEDGER)) {
             opensNothing.add(follower.id());
             follower.crash();
             follower.start();
@@ -283,10 +283,10 @@ class BelievedLeaderTest {
         assertBilled(1);
     }
 
-    private List<Node> followers(ShardId shard) {
+    private List<SimulatedNode> followers(ShardId shard) {
         return world.group(shard).members().stream()
                 .filter(member -> !member.believesItLeads())
-                .map(Member::node)
+                .map(SimulatedMember::node)
                 .toList();
     }
 
@@ -294,7 +294,7 @@ class BelievedLeaderTest {
         schedule = new Schedule(0, SETUP, tamper);
         world = schedule.world();
         inspector = new Inspector(world);
-        world.nodes().forEach(Node::noteWrongState);
+        world.nodes().forEach(SimulatedNode::noteWrongState);
         inspector.ask(CLICKS, new ReadClickStatus());
         world.scheduler().runFor(60_000);
     }
@@ -340,7 +340,8 @@ class BelievedLeaderTest {
     }
 
     private void voidIt(String verdictId) {
-        store(new StoreVerdicts(List.of(new Verdict(verdictId, "c", Verdict.Action.VOID, null, NOW_MS, "test"))));
+        store(new StoreVerdicts(
+                List.of(new FraudVerdict(verdictId, "c", FraudVerdict.Action.VOID, null, NOW_MS, "test"))));
     }
 
     private void store(Request<?> request) {

@@ -4,8 +4,8 @@ import clickledger.core.ledger.budgets.BudgetChange;
 import clickledger.core.ledger.budgets.BudgetRequests;
 import clickledger.core.ledger.budgets.CampaignStanding;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Invariant;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BudgetModel;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class BudgetSenders {
     }
 
     private final World world;
-    private final Dice random;
+    private final PartDice random;
     private final List<BudgetChange> sent = new ArrayList<>();
     private final List<Told> told = new ArrayList<>();
     private final Map<ShardId, Follower> followers = new HashMap<>();

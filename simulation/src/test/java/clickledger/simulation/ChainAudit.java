@@ -8,7 +8,7 @@ import clickledger.core.ledger.store.Row;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -18,7 +18,7 @@ record ChainAudit(Inspector inspector) {
     void check(Seal seal) {
         for (ShardId shard : inspector.world().spec().initialMap().ledgerShards()) {
             Seal.LedgerClose sealed = seal.ledgers().get(shard);
-            for (Member member : inspector.world().group(shard).members()) {
+            for (SimulatedMember member : inspector.world().group(shard).members()) {
                 inspector.checkEqual(
                         head(member, seal.period()),
                         sealed.chainHead(),
@@ -28,7 +28,7 @@ record ChainAudit(Inspector inspector) {
         }
     }
 
-    private String head(Member member, int period) {
+    private String head(SimulatedMember member, int period) {
         byte[] rows = inspector
                 .askAsLeader(member, new Sealing.ExportEntries(period, Readers.EVERYTHING))
                 .rows();

@@ -5,8 +5,8 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,7 +134,7 @@ final class ConsensusSchedule {
                 Collections.disjoint(history.refused, all),
                 Invariant.CONFIRMED_IS_KEPT,
                 () -> shard + " holds a number that it refused");
-        for (Member member : world.group(shard).members()) {
+        for (SimulatedMember member : world.group(shard).members()) {
             List<Long> own = inspector
                     .await(
                             shard,

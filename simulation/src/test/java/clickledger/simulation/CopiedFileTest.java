@@ -7,7 +7,7 @@ import clickledger.core.io.CheckedFile;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.Loop;
@@ -18,7 +18,7 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
@@ -53,9 +53,9 @@ class CopiedFileTest {
     private final World world = schedule.world();
     private final Group group = world.group(SHARD);
     private final Inspector inspector = new Inspector(world);
-    private final Node maker = world.node(1);
-    private final Node copier = world.node(2);
-    private final Node third = world.node(3);
+    private final SimulatedNode maker = world.node(1);
+    private final SimulatedNode copier = world.node(2);
+    private final SimulatedNode third = world.node(3);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -118,12 +118,12 @@ class CopiedFileTest {
 
     private void storeFourRuns() {
         group.keepAllComputing();
-        world.nodes().forEach(Node::noteWrongState);
+        world.nodes().forEach(SimulatedNode::noteWrongState);
         for (int run = 0; run < 4; run++) {
             long nowMs = SETUP.spec().createdAtMs();
             schedule.writers()
-                    .sendVerdicts(List.of(
-                            new Verdict("verdict-" + run, "click-" + run, Verdict.Action.VOID, null, nowMs, "test")));
+                    .sendVerdicts(List.of(new FraudVerdict(
+                            "verdict-" + run, "click-" + run, FraudVerdict.Action.VOID, null, nowMs, "test")));
             world.scheduler().runUntil(schedule.writers()::allAnswered, Inspector.PATIENCE_MS);
             checkpoint();
         }
@@ -156,19 +156,19 @@ class CopiedFileTest {
         world.scheduler().runFor(8000);
     }
 
-    private void restart(Node node) {
+    private void restart(SimulatedNode node) {
         node.kill();
         node.start();
         assertThat(world.scheduler().runUntil(group.on(node.id())::serving, Inspector.PATIENCE_MS))
                 .isTrue();
     }
 
-    private boolean listsMerged(Node node) {
+    private boolean listsMerged(SimulatedNode node) {
         return group.on(node.id()).disk().checkpoint().files().stream()
                 .anyMatch(file -> file.name().equals(MERGED));
     }
 
-    private static String merged(Node node) {
+    private static String merged(SimulatedNode node) {
         return new String(node.dataDisk().peek(SHARD + "/files/" + MERGED), ISO_8859_1);
     }
 

@@ -2,7 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,7 @@ class CrashAtEveryStepTest {
         Schedule schedule = new Schedule(0, Setup.small(16, true, 40), UnaryOperator.identity());
         World world = schedule.world();
         List<String> steps = new ArrayList<>();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crashWhen(step -> {
                 if (!STEP.matcher(step).find()) {
                     return false;
@@ -57,9 +57,9 @@ class CrashAtEveryStepTest {
                     return false;
                 }
                 if (crash.allNodes()) {
-                    world.nodes().forEach(Node::crash);
+                    world.nodes().forEach(SimulatedNode::crash);
                 }
-                world.scheduler().after(RESTART_MS, () -> world.nodes().forEach(Node::start));
+                world.scheduler().after(RESTART_MS, () -> world.nodes().forEach(SimulatedNode::start));
                 return true;
             });
         }

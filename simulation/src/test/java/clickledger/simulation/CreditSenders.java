@@ -2,11 +2,11 @@ package clickledger.simulation;
 
 import static clickledger.simulation.world.Invariant.CREDITS_COUNT_ONCE;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CreditModel;
@@ -28,13 +28,13 @@ final class CreditSenders {
     /** Two of these fill a volume, so that some schedules write and merge files. */
     private static final String LONG_REASON = "x".repeat(270_000);
 
-    record Told(Credit credit, Answer answer) {}
+    record Told(GivenCredit credit, Answer answer) {}
 
     private final World world;
     private final Scheduler scheduler;
-    private final Dice random;
+    private final PartDice random;
     private final boolean fillsVolumes;
-    private final List<Credit> sent = new ArrayList<>();
+    private final List<GivenCredit> sent = new ArrayList<>();
     private final List<Told> told = new ArrayList<>();
     private final List<CreditEntry> seen = new ArrayList<>();
     private int unanswered;
@@ -79,7 +79,7 @@ final class CreditSenders {
     void act() {
         int kind = random.nextInt(10);
         if (kind == 0) {
-            List<Credit> credits =
+            List<GivenCredit> credits =
                     Stream.generate(this::draw).limit(1 + random.nextInt(3)).toList();
             unanswered++;
             send(credits);
@@ -97,7 +97,7 @@ final class CreditSenders {
 
     void audit(Inspector inspector) {
         List<CreditEntry> entries = modelOf(inspector).entries();
-        Map<String, Credit> byId = entries.stream()
+        Map<String, GivenCredit> byId = entries.stream()
                 .collect(Collectors.toMap(entry -> entry.credit().id(), CreditEntry::credit));
         inspector.check(
                 sent.containsAll(byId.values()), CREDITS_COUNT_ONCE, () -> "a credit is stored that nobody sent");
@@ -118,17 +118,17 @@ final class CreditSenders {
         }
     }
 
-    private Credit draw() {
-        Credit credit = !sent.isEmpty() && random.nextInt(4) == 0
+    private GivenCredit draw() {
+        GivenCredit credit = !sent.isEmpty() && random.nextInt(4) == 0
                 ? sent.get(random.nextInt(sent.size()))
-                : new Credit(
+                : new GivenCredit(
                         "credit-" + random.nextInt(40),
                         1 + random.nextLong(6),
                         (random.nextInt(3) == 0 ? -1 : 1)
                                 * (random.nextInt(20) == 0
-                                        ? Credit.MAX_AMOUNT_MICROS
+                                        ? GivenCredit.MAX_AMOUNT_MICROS
                                         : 2500 * (1 + random.nextLong(9))),
-                        List.of(Credit.Kind.values()).get(random.nextInt(4)),
+                        List.of(GivenCredit.Kind.values()).get(random.nextInt(4)),
                         fillsVolumes ? LONG_REASON : "why",
                         null,
                         null,
@@ -137,7 +137,7 @@ final class CreditSenders {
         return credit;
     }
 
-    private void send(List<Credit> credits) {
+    private void send(List<GivenCredit> credits) {
         var _ = world.outside()
                 .callLeader(ShardId.CONTROL, CreditRequests.Store.of(AUTHOR, credits, false), TIMEOUT_MS)
                 .whenComplete((outcomes, failure) -> {

@@ -8,12 +8,12 @@ import clickledger.core.io.CheckpointPart;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,18 +41,18 @@ final class DiskFaults {
 
     private final World world;
     private final Scheduler scheduler;
-    private final Dice dice;
+    private final PartDice dice;
     private final boolean moving;
     private final int maxUnsound;
     private final Consumer<Runnable> soon;
     private final TrustingOperator operator;
-    private final Map<Node, BooleanSupplier> unsound = new LinkedHashMap<>();
+    private final Map<SimulatedNode, BooleanSupplier> unsound = new LinkedHashMap<>();
 
     /** Each node's data disk at earlier times, for as long as it keeps the marks that show them to be old. */
-    private final Map<Node, List<SimulatedDisk>> copies = new LinkedHashMap<>();
+    private final Map<SimulatedNode, List<SimulatedDisk>> copies = new LinkedHashMap<>();
 
     /** The nodes whose marks are sure to name each log that they vote with. */
-    private final Set<Node> marked = new HashSet<>();
+    private final Set<SimulatedNode> marked = new HashSet<>();
 
     /** What is to be undone before the node is started for the last time. */
     private final List<Runnable> undoings = new ArrayList<>();
@@ -75,7 +75,7 @@ final class DiskFaults {
         operator = new TrustingOperator(world, unsound::containsKey, node -> !marked.contains(node));
     }
 
-    List<Consumer<Node>> all() {
+    List<Consumer<SimulatedNode>> all() {
         return List.of(
                 this::empty,
                 this::replaceMachine,
@@ -98,7 +98,9 @@ final class DiskFaults {
         scheduler.after(MENDED_POLL_MS, () -> {
             var _ = isOver();
             trustWhereNeeded();
-            world.nodes().stream().filter(node -> !unsound.containsKey(node)).forEach(Node::endExcusesIfMended);
+            world.nodes().stream()
+                    .filter(node -> !unsound.containsKey(node))
+                    .forEach(SimulatedNode::endExcusesIfMended);
             watch();
         });
     }
@@ -127,12 +129,12 @@ final class DiskFaults {
         operator.look();
     }
 
-    void empty(Node node) {
+    void empty(SimulatedNode node) {
         harm(node, () -> node.mount(node.newDisk(), node.configDisk()));
     }
 
     /** Before the founding, the nodes would disagree on its first disk for ever, and the cluster would have to be created anew. */
-    private void replaceMachine(Node node) {
+    private void replaceMachine(SimulatedNode node) {
         if (world.groups().stream().anyMatch(Group::hasHadLeader)) {
             harm(node, () -> {
                 copies.remove(node);
@@ -143,10 +145,10 @@ final class DiskFaults {
     }
 
     /** The harm is over only once the old machine has learned that it no longer counts. */
-    private void replaceMachineThatLivesOn(Node node) {
+    private void replaceMachineThatLivesOn(SimulatedNode node) {
         if (world.groups().stream().anyMatch(Group::hasHadLeader) && mayHarm(node)) {
             copies.remove(node);
-            Node old = node.replace();
+            SimulatedNode old = node.replace();
             marked.remove(node);
             CompletableFuture<Roster> announced = announce(node);
             unsound.put(node, () -> {
@@ -161,7 +163,7 @@ final class DiskFaults {
         }
     }
 
-    private CompletableFuture<Roster> announce(Node successor) {
+    private CompletableFuture<Roster> announce(SimulatedNode successor) {
         var member = world.roster().seat(successor.id()).member();
         RosterChange change = new RosterChange.Readdress(
                 member.id(), member.peerAddress(), member.url(), null, successor.generation());
@@ -169,7 +171,7 @@ final class DiskFaults {
     }
 
     /** Its disk may be full for a while. */
-    private void boot(Node machine) {
+    private void boot(SimulatedNode machine) {
         machine.start();
         if (!machine.running()) {
             soon.accept(() -> boot(machine));
@@ -180,8 +182,8 @@ final class DiskFaults {
      * Its marks stay as they are. A power cut could take them back too, by up to a second, and if the peers that know better lose power
      * at that moment, nothing can tell that the disk is old.
      */
-    private void putBackOldCopy(Node node) {
-        for (Node any : world.nodes()) {
+    private void putBackOldCopy(SimulatedNode node) {
+        for (SimulatedNode any : world.nodes()) {
             if (!unsound.containsKey(any)) {
                 copies.computeIfAbsent(any, _ -> new ArrayList<>())
                         .add(any.dataDisk().copy());
@@ -197,7 +199,7 @@ final class DiskFaults {
     }
 
     /** Its marks go back too. Once replicas move or machines are replaced, it could meet a node that knows nothing of it. */
-    private void putBackOldMachine(Node node) {
+    private void putBackOldMachine(SimulatedNode node) {
         if (!moving && node.ready() && !unsound.containsKey(node)) {
             SimulatedDisk oldData = node.dataDisk().copy();
             SimulatedDisk oldConfig = node.configDisk().copy();
@@ -219,7 +221,7 @@ final class DiskFaults {
      * Aims at a fork. While the image is fresh a minority falls behind, and when the machine comes back from it, most of those that
      * know better are cut off.
      */
-    void putBackUnwitnessed(Node node) {
+    void putBackUnwitnessed(SimulatedNode node) {
         if (holdsImage || !isOver() || !node.ready()) {
             return;
         }
@@ -227,7 +229,7 @@ final class DiskFaults {
         SimulatedDisk config = node.configDisk();
         SimulatedDisk oldData = node.dataDisk().copy();
         SimulatedDisk oldConfig = config.copy();
-        List<Node> others = new ArrayList<>(world.nodes());
+        List<SimulatedNode> others = new ArrayList<>(world.nodes());
         others.remove(node);
         Collections.shuffle(others, dice);
         int behind = others.size() / 2;
@@ -261,21 +263,21 @@ final class DiskFaults {
     }
 
     /** It starts once without its data volume. */
-    private void mountLate(Node node) {
+    private void mountLate(SimulatedNode node) {
         if (mayHarm(node)) {
             startWithoutVolume(node);
         }
     }
 
     /** Those that come back last may find their empty disks swapped in, and so count as lost. */
-    private void mountAllLate(Node any) {
-        if (!moving && isOver() && world.nodes().stream().allMatch(Node::ready)) {
-            world.nodes().forEach(Node::crash);
+    private void mountAllLate(SimulatedNode any) {
+        if (!moving && isOver() && world.nodes().stream().allMatch(SimulatedNode::ready)) {
+            world.nodes().forEach(SimulatedNode::crash);
             world.nodes().forEach(this::startWithoutVolume);
         }
     }
 
-    private void startWithoutVolume(Node node) {
+    private void startWithoutVolume(SimulatedNode node) {
         SimulatedDisk volume = node.dataDisk();
         node.mount(node.newDisk(), node.configDisk());
         node.start();
@@ -287,23 +289,25 @@ final class DiskFaults {
     }
 
     /** Whether the status would have nothing to say of its replicas. */
-    static boolean isHealthy(Node node) {
+    static boolean isHealthy(SimulatedNode node) {
         return node.ready()
                 && node.report().damagedFiles().isEmpty()
                 && !node.report().checksFiles()
                 && !lacksOldFiles(node);
     }
 
-    private static boolean lacksOldFiles(Node node) {
+    private static boolean lacksOldFiles(SimulatedNode node) {
         return node.reports().stream().anyMatch(ReplicaReport::lacksOldFiles);
     }
 
     /** It gets an empty one, or a part of the old one's files. As an operator does, the next fault waits only for the status. */
-    void changeColdDisk(Node node) {
-        List<Member> replicas =
+    void changeColdDisk(SimulatedNode node) {
+        List<SimulatedMember> replicas =
                 world.groups().stream().map(group -> group.on(node.id())).toList();
         if (!mayHarm(node)
-                || !replicas.stream().map(Member::disk).allMatch(disk -> disk.checkpoint() == null || disk.isWhole())) {
+                || !replicas.stream()
+                        .map(SimulatedMember::disk)
+                        .allMatch(disk -> disk.checkpoint() == null || disk.isWhole())) {
             return;
         }
         node.trace("gets another cold disk");
@@ -321,14 +325,14 @@ final class DiskFaults {
         soon.accept(node::start);
     }
 
-    private void awaitStatus(Node node, List<Member> replicas) {
+    private void awaitStatus(SimulatedNode node, List<SimulatedMember> replicas) {
         if (!isHealthy(node)) {
             scheduler.after(STATUS_POLL_MS, () -> awaitStatus(node, replicas));
             return;
         }
         scheduler.check(
                 replicas.stream()
-                        .filter(Member::serving)
+                        .filter(SimulatedMember::serving)
                         .flatMap(DiskFaults::coldFiles)
                         .allMatch(path -> node.dataDisk().sizeBytes(path) >= 0),
                 Invariant.HEALTHY_IS_WHOLE,
@@ -337,7 +341,7 @@ final class DiskFaults {
         unsound.put(node, () -> true);
     }
 
-    private static Stream<String> coldFiles(Member replica) {
+    private static Stream<String> coldFiles(SimulatedMember replica) {
         return replica.disk()
                 .checkpointedFiles()
                 .map(FileRef::name)
@@ -348,12 +352,12 @@ final class DiskFaults {
                 .map(name -> replica.shard() + "/files/" + name);
     }
 
-    private void flipBit(Node node) {
+    private void flipBit(SimulatedNode node) {
         damage(node, victims(node), node.dataDisk()::flipBit);
     }
 
     /** A synced sector holds what it did before: zeros, or the records of a file that was recycled. */
-    private void loseLogWrite(Node node) {
+    private void loseLogWrite(SimulatedNode node) {
         damage(node, node.dataDisk().randomFile(".*/log/log_.*\\.v2").stream().toList(), path -> {
             if (!node.dataDisk().loseWrite(path)) {
                 node.promises().mayLoseTail(path);
@@ -361,20 +365,20 @@ final class DiskFaults {
         });
     }
 
-    private void failReads(Node node) {
+    private void failReads(SimulatedNode node) {
         damage(node, victims(node), path -> node.dataDisk().makeUnreadable(path));
     }
 
     /** A log that is set aside is then readable, and fails again if it is taken back. */
-    private void failReadsInPlace(Node node) {
+    private void failReadsInPlace(SimulatedNode node) {
         damage(node, node.dataDisk().randomFile(LOG_FILES).stream().toList(), node.dataDisk()::makeUnreadableInPlace);
     }
 
     /** As when a storage network fails. All that was stored comes back, so it may hit every node. */
-    private void failAllReadsForAWhile(Node any) {
-        if (!healed && !moving && isOver() && world.nodes().stream().allMatch(Node::ready)) {
+    private void failAllReadsForAWhile(SimulatedNode any) {
+        if (!healed && !moving && isOver() && world.nodes().stream().allMatch(SimulatedNode::ready)) {
             String pattern = dice.chance(0.5) ? LOG_FILES : ".*";
-            for (Node node : world.nodes()) {
+            for (SimulatedNode node : world.nodes()) {
                 node.trace("cannot read " + pattern);
                 node.crash();
                 node.expectDamage();
@@ -391,7 +395,7 @@ final class DiskFaults {
     }
 
     /** Any file, the newest of a log, or all in a folder. */
-    private List<String> victims(Node node) {
+    private List<String> victims(SimulatedNode node) {
         SimulatedDisk disk = node.dataDisk();
         int kind = dice.nextInt(4);
         return disk.randomFile(kind == 0 ? LOG_FILES : ".*")
@@ -416,7 +420,7 @@ final class DiskFaults {
     }
 
     /** The harm lasts until the files have been replaced or deleted, or no replica needs them. */
-    private void damage(Node node, List<String> paths, Consumer<String> harm) {
+    private void damage(SimulatedNode node, List<String> paths, Consumer<String> harm) {
         if (paths.isEmpty() || !mayHarm(node)) {
             return;
         }
@@ -455,7 +459,7 @@ final class DiskFaults {
     }
 
     /** Such a file must match its checkpoint. The bytes from before the damage may be those of a rejected file of that name. */
-    private boolean isCheckpointed(Node node, String path) {
+    private boolean isCheckpointed(SimulatedNode node, String path) {
         return world.groups().stream()
                 .map(group -> group.on(node.id()))
                 .filter(replica -> replica.disk().isWhole())
@@ -465,7 +469,7 @@ final class DiskFaults {
     }
 
     /** A full disk loses nothing, so it may hit any number of nodes. */
-    private void fill(Node node) {
+    private void fill(SimulatedNode node) {
         SimulatedDisk disk = dice.chance(0.8) ? node.dataDisk() : node.configDisk();
         node.trace("has a full disk");
         node.expectDiskErrors();
@@ -476,7 +480,7 @@ final class DiskFaults {
         });
     }
 
-    private void falter(Node node) {
+    private void falter(SimulatedNode node) {
         node.trace("has a disk that falters");
         node.expectDiskErrors();
         node.setDiskFaltering(0.05);
@@ -486,7 +490,7 @@ final class DiskFaults {
         });
     }
 
-    private void harm(Node node, Runnable harm) {
+    private void harm(SimulatedNode node, Runnable harm) {
         if (mayHarm(node)) {
             harm.run();
             unsound.put(node, () -> true);
@@ -494,7 +498,7 @@ final class DiskFaults {
         }
     }
 
-    private boolean mayHarm(Node node) {
+    private boolean mayHarm(SimulatedNode node) {
         return !healed && (isOver() || (!needsWitnesses && unsound.size() < maxUnsound && !unsound.containsKey(node)));
     }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +27,7 @@ class DistantNodeTest {
     @FieldSource("ORDERS")
     void nobodyIsAvoidedWhileAnyOneNodeIsDown(String zones) {
         found(zones);
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.kill();
             assertAvoidsOnly(Set.of(), 10_000);
             node.start();
@@ -41,11 +41,11 @@ class DistantNodeTest {
         found(zones);
         Layout usual = world.layout();
         for (int down = 0; down <= (zones.length() > 3 ? zones.length() : 0); down++) {
-            List<Node> absent = down == 0 ? List.of() : List.of(world.node(down));
-            absent.forEach(Node::kill);
+            List<SimulatedNode> absent = down == 0 ? List.of() : List.of(world.node(down));
+            absent.forEach(SimulatedNode::kill);
             for (String link : List.of("ab", "ca", "bc")) {
                 BiConsumer<Integer, Integer> cut = down % 2 == 0 ? world.network()::cutLink : world.network()::cut;
-                for (Node from : RegionsTest.nodesOf(world, link.substring(0, 1))) {
+                for (SimulatedNode from : RegionsTest.nodesOf(world, link.substring(0, 1))) {
                     RegionsTest.nodesOf(world, link.substring(1)).forEach(to -> cut.accept(from.id(), to.id()));
                 }
                 assertAvoidsOnly(Set.of(), 8000);
@@ -58,7 +58,7 @@ class DistantNodeTest {
                 world.network().setDistances(usual);
                 assertAvoidsOnly(Set.of(), 5000);
             }
-            absent.forEach(Node::start);
+            absent.forEach(SimulatedNode::start);
         }
     }
 
@@ -66,7 +66,7 @@ class DistantNodeTest {
     @FieldSource("ORDERS")
     void eachNodeIsFoundOnceItsNetworkHasADelayAndNoOtherIs(String zones) {
         found(zones);
-        for (Node slow : world.nodes()) {
+        for (SimulatedNode slow : world.nodes()) {
             world.network().impair(slow.id(), 50, 0);
             assertFound(slow, 5000, "has a delay");
             world.network().impair(slow.id(), 0, 0);
@@ -100,7 +100,7 @@ class DistantNodeTest {
     @Test
     void aRestartDoesNotMakeADelayPassForDistance() {
         found("aabbc");
-        Node slow = world.node(5);
+        SimulatedNode slow = world.node(5);
         slow.kill();
         world.network().impair(5, 50, 0);
         slow.start();
@@ -125,7 +125,7 @@ class DistantNodeTest {
         return Product.worldOfLists(scheduler, Setup.oneShardOfEachKind(), Layout.regions(zones, 3), NumberList::new);
     }
 
-    private void assertFound(Node slow, long withinMs, String reason) {
+    private void assertFound(SimulatedNode slow, long withinMs, String reason) {
         assertAvoidsOnly(Set.of(slow.id()), withinMs);
         assertThat(slow.avoided().why(slow.id()))
                 .as("node %d", slow.id())
@@ -143,7 +143,7 @@ class DistantNodeTest {
     private Set<Integer> avoided() {
         return world.nodes().stream()
                 .filter(node -> node.running() && node.avoided().contains(node.id()))
-                .map(Node::id)
+                .map(SimulatedNode::id)
                 .collect(Collectors.toSet());
     }
 }

@@ -8,10 +8,10 @@ import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -55,7 +55,7 @@ class DoubtfulRowsTest {
             skip(26);
             long timeMs = time.nowMs() - 23 * HOUR_MS;
             assertThat(click(timeMs)).isEqualTo(ItemStatus.ACCEPTED);
-            store(new Verdict("v", id, Verdict.Action.VOID, null, timeMs, "ann"));
+            store(new FraudVerdict("v", id, FraudVerdict.Action.VOID, null, timeMs, "ann"));
         });
 
         assertThat(resend().stored()).isZero();
@@ -71,7 +71,7 @@ class DoubtfulRowsTest {
     void anOldVoidWithNoTimeStillGetsTheClickThatItWaitedFor() {
         schedule.loseClickHistory(() -> {}, () -> {
             long timeMs = time.nowMs();
-            store(new Verdict("v", id, Verdict.Action.VOID, null, null, "ann"));
+            store(new FraudVerdict("v", id, FraudVerdict.Action.VOID, null, null, "ann"));
             skip(2);
             click(timeMs);
         });
@@ -89,9 +89,9 @@ class DoubtfulRowsTest {
         resendAClickLate();
         skip(10);
         assertThat(click()).isEqualTo(ItemStatus.DUPLICATE);
-        schedule.world().nodes().forEach(Node::crash);
-        schedule.world().nodes().forEach(Node::start);
-        await(() -> schedule.world().nodes().stream().allMatch(Node::ready));
+        schedule.world().nodes().forEach(SimulatedNode::crash);
+        schedule.world().nodes().forEach(SimulatedNode::start);
+        await(() -> schedule.world().nodes().stream().allMatch(SimulatedNode::ready));
 
         skip(15);
 
@@ -176,7 +176,7 @@ class DoubtfulRowsTest {
                 .status(0);
     }
 
-    private void store(Verdict verdict) {
+    private void store(FraudVerdict verdict) {
         inspector.ask(SHARD, new StoreVerdicts(List.of(verdict)));
     }
 }

@@ -9,8 +9,8 @@ import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -68,12 +68,12 @@ class DrainedReplicaTest {
         });
     }
 
-    static void damageLog(Node node) {
+    static void damageLog(SimulatedNode node) {
         node.expectDamage();
         node.dataDisk().flipBit("click-0/log/raft-meta");
     }
 
-    static void leaveNoRoomForACopy(Node node) {
+    static void leaveNoRoomForACopy(SimulatedNode node) {
         node.expectDiskErrors();
         node.crashWhen(step -> {
             if (step.matches("disk: writes click-\\d+/files/.*")) {
@@ -109,12 +109,12 @@ class DrainedReplicaTest {
             inspector = new Inspector(world);
         }
 
-        void play(Consumer<Node> beforeItReturns) {
-            await(() -> world.nodes().stream().allMatch(Node::ready));
+        void play(Consumer<SimulatedNode> beforeItReturns) {
+            await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
             writeForDays(2);
             write();
             scheduler.runFor(1000);
-            Node drained = world.group(CLICKS).leaders().getFirst().node();
+            SimulatedNode drained = world.group(CLICKS).leaders().getFirst().node();
             drained.crash();
             world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)))
                     .start();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.function.Function;
@@ -24,7 +24,7 @@ class FailoverTest {
     void aLeaderThatGoesSilentIsUsuallyReplacedWithin250Ms(int nodes) {
         List<Long> gapsMs = forSeeds(40, nodes, world -> {
             Scheduler scheduler = world.scheduler();
-            Node silent = world.group(SHARD).leaders().getFirst().node();
+            SimulatedNode silent = world.group(SHARD).leaders().getFirst().node();
             long sinceMs = scheduler.nowMs();
             silent.pause();
             scheduler.runUntil(

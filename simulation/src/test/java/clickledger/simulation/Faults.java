@@ -5,11 +5,11 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.outbox.HoldBatches;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class Faults {
     private final Scheduler scheduler;
 
     /** For where a fault strikes and how long it lasts. Which kinds a seed has, and when they strike, have dice of their own. */
-    private final Dice random;
+    private final PartDice random;
 
     private final List<Runnable> mix = new ArrayList<>();
 
@@ -57,7 +57,7 @@ final class Faults {
     private int usualLengthMs = 2500;
 
     /** Where the event happened that the present fault follows, or null. */
-    private Node scene;
+    private SimulatedNode scene;
 
     private int lastSkew;
     private boolean skewed;
@@ -98,7 +98,7 @@ final class Faults {
         disks.all().stream()
                 .filter(_ -> dice("kinds of disks").chance(few ? 0.12 : 0.25))
                 .forEach(fault -> mix.add(() -> fault.accept(anyNode())));
-        Dice trouble = dice("trouble");
+        PartDice trouble = dice("trouble");
         world.network().setTrouble(few && trouble.chance(0.5) ? 0 : trouble.pick(List.of(0.0, 0.002, 0.02, 0.1)));
         usualLengthMs = dice("lengths").pick(List.of(2500, 2500, 500));
         int longestGapMs = dice("gaps").pick(List.of(600, 2000, 5000));
@@ -120,7 +120,7 @@ final class Faults {
             strike(dice("put-backs"), List.of(() -> disks.putBackUnwitnessed(anyNode())), PUT_BACK_GAP_MS);
         }
         disks.watch();
-        Dice events = dice("events");
+        PartDice events = dice("events");
         double afterEvents = events.pick(List.of(0.0, 0.0, 0.03, 0.1));
         world.onEvent(where -> {
             if (events.chance(afterEvents)) {
@@ -142,7 +142,7 @@ final class Faults {
         world.network().heal();
         world.network().setTrouble(0);
         disks.heal();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             world.network().impair(node.id(), 0, 0);
             node.crashWhen(null);
             node.skewClock(0);
@@ -163,7 +163,7 @@ final class Faults {
         while (!disks.isOver()
                 || !world.awaitedFiles().haveCome()
                 || !world.agreesOnRoster()
-                || !world.nodes().stream().allMatch(Node::ready)
+                || !world.nodes().stream().allMatch(SimulatedNode::ready)
                 || !world.groups().stream().allMatch(Group::isPlaced)) {
             scheduler.check(
                     scheduler.nowMs() < deadlineMs,
@@ -173,7 +173,7 @@ final class Faults {
         }
     }
 
-    private void strike(Dice turns, List<Runnable> kinds, int longestGapMs) {
+    private void strike(PartDice turns, List<Runnable> kinds, int longestGapMs) {
         scheduler.after(turns.nextInt(longestGapMs), () -> {
             if (!healed && !kinds.isEmpty()) {
                 turns.pick(kinds).run();
@@ -182,7 +182,7 @@ final class Faults {
         });
     }
 
-    void strikeNear(Node where) {
+    void strikeNear(SimulatedNode where) {
         if (!healed && !mix.isEmpty()) {
             scene = world.node(where.id());
             pick(mix).run();
@@ -193,13 +193,13 @@ final class Faults {
         }
     }
 
-    private void crash(Node node) {
+    private void crash(SimulatedNode node) {
         node.crash();
         soon(node::start);
     }
 
     private void crashAtAStep() {
-        Node node = anyNode();
+        SimulatedNode node = anyNode();
         String kind = pick(STEPS);
         node.crashWhen(step -> {
             boolean now = step.contains(kind) && dice("steps").chance(0.3);
@@ -212,7 +212,7 @@ final class Faults {
     }
 
     private void pause() {
-        forAWhile(Node::pause, Node::resume);
+        forAWhile(SimulatedNode::pause, SimulatedNode::resume);
     }
 
     private void isolate() {
@@ -242,7 +242,7 @@ final class Faults {
 
     /** For long enough that other faults meet its detour. */
     private void breakLink() {
-        Dice links = dice("broken links");
+        PartDice links = dice("broken links");
         int nodes = world.nodes().size();
         int from = 1 + links.nextInt(nodes);
         int to = (from + links.nextInt(nodes - 1)) % nodes + 1;
@@ -266,7 +266,7 @@ final class Faults {
     }
 
     private void cutAtRandom() {
-        for (Node from : world.nodes()) {
+        for (SimulatedNode from : world.nodes()) {
             world.nodes().stream()
                     .filter(to -> to.id() != from.id() && random.chance(0.3))
                     .forEach(to -> world.network().cut(from.id(), to.id()));
@@ -318,7 +318,7 @@ final class Faults {
 
     /** The time server is wrong for a moment. Just after a skip, it would count as wrong for all the hours that were skipped. */
     private void leapAllClocks() {
-        if (!skewed && world.msSinceSkip() > 2000 && world.nodes().stream().allMatch(Node::ready)) {
+        if (!skewed && world.msSinceSkip() > 2000 && world.nodes().stream().allMatch(SimulatedNode::ready)) {
             skewed = true;
             world.nodes().forEach(node -> node.skewClock(3 * DAY_MS));
             soon(() -> {
@@ -332,8 +332,8 @@ final class Faults {
         forAWhile(node -> node.setDiskLow(true), node -> node.setDiskLow(false));
     }
 
-    private void forAWhile(Consumer<Node> begin, Consumer<Node> end) {
-        Node node = anyNode();
+    private void forAWhile(Consumer<SimulatedNode> begin, Consumer<SimulatedNode> end) {
+        SimulatedNode node = anyNode();
         begin.accept(node);
         soon(() -> end.accept(node));
     }
@@ -342,7 +342,7 @@ final class Faults {
         scheduler.after(random.nextInt(random.chance(0.2) ? 12_000 : usualLengthMs), task);
     }
 
-    private Node anyNode() {
+    private SimulatedNode anyNode() {
         return scene != null && random.chance(0.5) ? scene : pick(world.nodes());
     }
 
@@ -350,7 +350,7 @@ final class Faults {
         return random.pick(from);
     }
 
-    private Dice dice(String part) {
+    private PartDice dice(String part) {
         return scheduler.dice("faults: " + part);
     }
 }

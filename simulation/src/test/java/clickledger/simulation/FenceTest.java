@@ -9,8 +9,8 @@ import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.clicks.growth.SeedFile;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -38,13 +38,13 @@ class FenceTest {
         script.grow();
         script.churnParentsFiles();
 
-        Node first = script.world.node(1);
-        Node second = script.world.node(2);
+        SimulatedNode first = script.world.node(1);
+        SimulatedNode second = script.world.node(2);
         first.dataDisk().delete(seedsOn(first).getFirst());
         second.expectDamage();
         second.dataDisk().flipBit(seedsOn(second).getFirst());
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
         script.unableToCopy.clear();
 
         script.end();
@@ -57,7 +57,7 @@ class FenceTest {
         HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
         int slow = aFollowerOfTheChild(script).id();
         script.slowToCopy.add(slow);
-        Node leader = script.world.group(CHILD).leaders().getFirst().node();
+        SimulatedNode leader = script.world.group(CHILD).leaders().getFirst().node();
         warm.open();
 
         assertNoFence(script, "node " + slow + " is not ready");
@@ -75,7 +75,7 @@ class FenceTest {
     void theFenceWaitsForANodeWithoutRoomWhichCopiesNothing() {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());
         script.send(script.moving());
-        Node full = script.world.node(2);
+        SimulatedNode full = script.world.node(2);
         full.setDiskLow(true);
         script.operator.want(1);
 
@@ -93,7 +93,7 @@ class FenceTest {
         HandOverScript.Gate warm = script.growUpTo(CHILD, HandOver.Warm.class);
         int leader =
                 script.world.group(ShardId.CONTROL).leaders().getFirst().node().id();
-        Member follower = script.world.group(ShardId.CONTROL).on(leader % 3 + 1);
+        SimulatedMember follower = script.world.group(ShardId.CONTROL).on(leader % 3 + 1);
         follower.node().stickLoop(ShardId.CONTROL, 120_000);
         script.skip(1000);
         script.await("it is out of service", () -> !follower.serving());
@@ -110,7 +110,7 @@ class FenceTest {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());
         script.send(script.moving());
         HandOverScript.Gate open = script.growUpTo(CHILD, HandOver.Open.class);
-        Node late = aFollowerOfTheChild(script);
+        SimulatedNode late = aFollowerOfTheChild(script);
         script.slowToCopy.add(late.id());
         open.open();
         script.operator.awaitEnd();
@@ -135,13 +135,13 @@ class FenceTest {
     }
 
     /** Once the leads are spread. */
-    private static Node aFollowerOfTheChild(HandOverScript script) {
+    private static SimulatedNode aFollowerOfTheChild(HandOverScript script) {
         script.pass(30_000);
         return script.world.node(
                 script.world.group(CHILD).leaders().getFirst().node().id() % 3 + 1);
     }
 
-    private static List<String> seedsOn(Node node) {
+    private static List<String> seedsOn(SimulatedNode node) {
         return node.dataDisk().paths(CHILD + "/files/" + SeedFile.PREFIX + ".*");
     }
 }

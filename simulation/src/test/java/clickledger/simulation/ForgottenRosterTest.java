@@ -10,8 +10,8 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -24,13 +24,13 @@ class ForgottenRosterTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final World world = Product.worldOfLists(scheduler, 3, NumberList::new);
     private final Inspector inspector = new Inspector(world);
-    private Node survivor;
-    private List<Node> lost;
+    private SimulatedNode survivor;
+    private List<SimulatedNode> lost;
     private Roster last;
 
     @BeforeEach
     void found() {
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         scheduler.runFor(2000);
         survivor = world.node(1);
         lost = List.of(world.node(2), world.node(3));
@@ -67,16 +67,16 @@ class ForgottenRosterTest {
     }
 
     /** Each node that the roster names must be started. */
-    private void goOnFromTheSurvivor(Roster givenToNewMachines, Node... added) throws IOException {
-        for (Node node : lost) {
+    private void goOnFromTheSurvivor(Roster givenToNewMachines, SimulatedNode... added) throws IOException {
+        for (SimulatedNode node : lost) {
             FirstDisks founding = FirstDisks.read(node.configDisk()).orElseThrow();
             node.mount(node.newDisk(), node.newDisk());
             RosterCopy.write(node.configDisk(), givenToNewMachines);
             founding.write(node.configDisk());
         }
         world.groups().forEach(Group::forgetApplied);
-        lost.forEach(Node::start);
-        List.of(added).forEach(Node::start);
+        lost.forEach(SimulatedNode::start);
+        List.of(added).forEach(SimulatedNode::start);
         survivor.start();
         survivor.dataDisk().replace("lost-disks-are-gone", new byte[0]);
         await(() -> !world.group(ShardId.CONTROL).leaders().isEmpty());

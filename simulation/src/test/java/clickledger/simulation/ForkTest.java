@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.LongAdder;
@@ -157,7 +157,7 @@ class ForkTest {
         });
     }
 
-    private static void drain(Consumer<Node> beforeItReturns) {
+    private static void drain(Consumer<SimulatedNode> beforeItReturns) {
         Runs.all(LongStream.range(0, 100).boxed().toList(), seed -> "seed " + seed, seed -> {
             new ForkSchedule(seed).drainTheWitness(beforeItReturns);
             return seed;

@@ -16,16 +16,16 @@ import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.ForwardingReplica;
@@ -282,7 +282,7 @@ class FraudRulesTest {
             List<List<ArchiveRows.Row>> all = new ArrayList<>();
             ShardMap map = world.shardMap();
             for (ShardId shard : map.clickShards()) {
-                Member holder = world.group(shard).members().getFirst();
+                SimulatedMember holder = world.group(shard).members().getFirst();
                 List<ArchiveRows.Row> rows = inspector
                         .await(
                                 shard,
@@ -305,7 +305,7 @@ class FraudRulesTest {
             Set<String> expected = matching.stream()
                     .map(click -> rule.verdictId(click.eventTimeMs()) + " " + click.clickId())
                     .collect(toSet());
-            Set<String> voids = given(rule, Verdict.Action.VOID, rows);
+            Set<String> voids = given(rule, FraudVerdict.Action.VOID, rows);
             assertThat(voids).hasSize((int) rule.outcome().voidedClicks());
             if (rule.retracted() == null) {
                 assertThat(voids).isEqualTo(expected);
@@ -315,7 +315,7 @@ class FraudRulesTest {
             } else {
                 assertThat(voids).isSubsetOf(expected);
             }
-            assertThat(given(rule, Verdict.Action.RETRACT, rows))
+            assertThat(given(rule, FraudVerdict.Action.RETRACT, rows))
                     .isEqualTo(rule.retracted() == null ? Set.of() : voids);
             RuleRequests.Touched preview = inspector.ask(ShardId.CONTROL, new RuleRequests.Preview(rule.terms()));
             List<Attempt> billed = matching.stream()
@@ -344,15 +344,15 @@ class FraudRulesTest {
             return clicks;
         }
 
-        private static Set<String> given(Rule rule, Verdict.Action action, List<Truth.Judged> rows) {
+        private static Set<String> given(Rule rule, FraudVerdict.Action action, List<Truth.Judged> rows) {
             List<Truth.Judged> given = rows.stream()
-                    .filter(row -> row.item() instanceof Verdict verdict
+                    .filter(row -> row.item() instanceof FraudVerdict verdict
                             && verdict.author().equals(rule.author())
                             && verdict.action() == action)
                     .toList();
             assertThat(given).noneMatch(row -> row.status() == ItemStatus.PENDING);
             return given.stream()
-                    .map(row -> (Verdict) row.item())
+                    .map(row -> (FraudVerdict) row.item())
                     .map(verdict -> verdict.verdictId() + " " + verdict.clickId())
                     .collect(toSet());
         }

@@ -3,8 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.time.ClockStatus;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.Objects;
@@ -104,10 +104,10 @@ class FullStopTest {
         /** Afterwards all wall clocks are ahead by {@code errorMs}. */
         void stop(long forMs, long errorMs) {
             schedule.work(10, 0);
-            world.nodes().forEach(Node::crash);
+            world.nodes().forEach(SimulatedNode::crash);
             world.skipWallClocks(forMs);
             world.nodes().forEach(node -> node.skewClock(errorMs));
-            world.nodes().forEach(Node::start);
+            world.nodes().forEach(SimulatedNode::start);
             scheduler.runFor(10_000);
         }
 
@@ -118,7 +118,7 @@ class FullStopTest {
         }
 
         void assertAheadBy(long aheadMs, long toleranceMs) {
-            for (Node node : world.nodes()) {
+            for (SimulatedNode node : world.nodes()) {
                 CompletableFuture<ClockStatus> status =
                         world.outside().callNode(node.id(), new ClockStatus.Read(), TIMEOUT_MS);
                 scheduler.runUntil(status::isDone, TIMEOUT_MS);

@@ -3,10 +3,10 @@ package clickledger.simulation;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +19,7 @@ final class GrowthOperator {
     private static final long CONSENT_TAKEN_MS = 15_000;
 
     private final World world;
-    private final Dice dice;
+    private final PartDice dice;
     private final Inspector inspector;
     private final int firstShards;
     private boolean stopped;
@@ -56,7 +56,7 @@ final class GrowthOperator {
     /** On a node that is only cut off. It gives up no disk, and must not wait there for a later loss. */
     void consentInVain() {
         Scheduler scheduler = world.scheduler();
-        Node node = world.node(1 + dice.nextInt(world.nodes().size()));
+        SimulatedNode node = world.node(1 + dice.nextInt(world.nodes().size()));
         world.network().isolate(node);
         scheduler.runFor(1500);
         try {

@@ -12,8 +12,8 @@ import clickledger.core.ledger.DeliverBatches;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.KeyRange;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.OfKeys;
 import clickledger.core.replica.Refusal;
@@ -25,7 +25,7 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -172,10 +172,10 @@ final class HandOverScript {
 
     Attempt sendVoid(Attempt click) {
         schedule.writers()
-                .sendVerdicts(List.of(new Verdict(
+                .sendVerdicts(List.of(new FraudVerdict(
                         "v",
                         click.clickId(),
-                        Verdict.Action.VOID,
+                        FraudVerdict.Action.VOID,
                         null,
                         click.eventTimeMs(),
                         "test",
@@ -214,7 +214,7 @@ final class HandOverScript {
 
     /** Every node starts again without the locators and runs of verdicts of the parent and the child. */
     void loseDerivedFiles() {
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             List<String> paths = node.dataDisk()
                     .paths("(%s|%s)/(.*/)?(%s|%s).*"
                             .formatted(PARENT, CHILD, IdIndex.FILE_PREFIX, VerdictStore.FILE_PREFIX));
@@ -223,8 +223,8 @@ final class HandOverScript {
             paths.forEach(path ->
                     assertThatNoException().isThrownBy(() -> node.dataDisk().delete(path)));
         }
-        world.nodes().forEach(Node::kill);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::kill);
+        world.nodes().forEach(SimulatedNode::start);
     }
 
     void skip(long byMs) {

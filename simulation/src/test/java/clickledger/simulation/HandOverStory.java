@@ -12,7 +12,7 @@ import clickledger.core.explain.Search;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.time.AdvanceClock;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 
 /** The histories in which a simpler hand-over goes wrong. */
 final class HandOverStory {
@@ -70,8 +70,8 @@ final class HandOverStory {
         fence.open();
         open.awaitRequest();
         script.churnParentsFiles();
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
         script.post(script.moving());
         script.pass(5000);
     }
@@ -95,7 +95,7 @@ final class HandOverStory {
         script.await(
                 "the founders are logged",
                 () -> script.world.roster().growthOrNone().hasFounded(CHILD));
-        for (Node node : script.world.nodes()) {
+        for (SimulatedNode node : script.world.nodes()) {
             node.expectDamage();
             node.dataDisk().makeUnreadable(CHILD + "/log/raft-meta");
             node.kill();
@@ -125,7 +125,7 @@ final class HandOverStory {
     static void onlyCopyIsLost(HandOverScript script) {
         HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
         script.sendVoid(script.send(script.moving()));
-        Node leader = script.world.group(CHILD).leaders().getFirst().node();
+        SimulatedNode leader = script.world.group(CHILD).leaders().getFirst().node();
         script.world.nodes().stream()
                 .filter(node -> !node.equals(leader))
                 .forEach(node -> script.unableToCopy.add(node.id()));

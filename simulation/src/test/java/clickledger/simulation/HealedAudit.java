@@ -9,9 +9,9 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.health.StatusProblems;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,10 +47,10 @@ record HealedAudit(World world) {
         awaitNone(NOTHING_IS_LEFT_OVER, this::leftOvers);
     }
 
-    private void awaitNone(Invariant invariant, Function<Node, List<String>> findings) {
+    private void awaitNone(Invariant invariant, Function<SimulatedNode, List<String>> findings) {
         Scheduler scheduler = world.scheduler();
         long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             for (List<String> found = findings.apply(node); !found.isEmpty(); found = findings.apply(node)) {
                 if (scheduler.nowMs() >= deadlineMs) {
                     throw scheduler.fail(invariant, "node " + node.id() + " still has " + found, null);
@@ -60,14 +60,14 @@ record HealedAudit(World world) {
         }
     }
 
-    private List<String> problems(Node node) {
+    private List<String> problems(SimulatedNode node) {
         CompletableFuture<List<String>> status = StatusProblems.of(node.services());
         return world.scheduler().runUntil(status::isDone, Inspector.PATIENCE_MS)
                 ? status.join()
                 : List.of("a status that hangs");
     }
 
-    private List<String> leftOvers(Node node) {
+    private List<String> leftOvers(SimulatedNode node) {
         List<ShardId> wanted = world.roster().targets().stream()
                 .filter(target -> target.nodes().contains(node.id()))
                 .map(Roster.Target::shard)
@@ -75,7 +75,7 @@ record HealedAudit(World world) {
         List<String> paths = new ArrayList<>(node.dataDisk().paths(".*"));
         paths.removeIf(path -> OF_THE_NODE.matcher(path).matches());
         for (ShardId shard : wanted) {
-            Member replica = world.group(shard).on(node.id());
+            SimulatedMember replica = world.group(shard).on(node.id());
             if (replica.isLogWhole() && world.shardMap().has(shard)) {
                 // A replay of the opening would read it.
                 paths.removeIf(path -> path.startsWith(shard + "/files/" + SeedFile.PREFIX));

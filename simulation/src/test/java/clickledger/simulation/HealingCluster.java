@@ -11,9 +11,9 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.HashSet;
 import java.util.List;
@@ -58,11 +58,11 @@ final class HealingCluster {
         return this;
     }
 
-    Roster.Duty duty(Node node) {
+    Roster.Duty duty(SimulatedNode node) {
         return world.roster().seat(node.id()).duty();
     }
 
-    boolean isLost(Node node) {
+    boolean isLost(SimulatedNode node) {
         return duty(node) == Roster.Duty.LOST;
     }
 
@@ -70,13 +70,13 @@ final class HealingCluster {
         return inspector.ask(ShardId.CONTROL, new Healing.Read());
     }
 
-    Node controlLeader() {
+    SimulatedNode controlLeader() {
         Group control = world.group(ShardId.CONTROL);
         await("the control shard has one leader", () -> control.leaders().size() == 1);
         return control.leaders().getFirst().node();
     }
 
-    List<ShardId> shardsOf(Node node) {
+    List<ShardId> shardsOf(SimulatedNode node) {
         return world.roster().targets().stream()
                 .filter(target -> target.nodes().contains(node.id()))
                 .map(Roster.Target::shard)
@@ -102,7 +102,7 @@ final class HealingCluster {
 
     boolean isWhole() {
         return world.groups().stream()
-                .allMatch(group -> group.isPlaced() && group.members().stream().allMatch(Member::serving));
+                .allMatch(group -> group.isPlaced() && group.members().stream().allMatch(SimulatedMember::serving));
     }
 
     void awaitWhole() {
@@ -112,7 +112,7 @@ final class HealingCluster {
     /** Each replica by itself. */
     void assertAllConfirmedIsKept() {
         Set<Long> wanted = Set.copyOf(confirmed);
-        for (Member member : world.group(LIST).members()) {
+        for (SimulatedMember member : world.group(LIST).members()) {
             inspector.await(
                     LIST,
                     member,

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.members.Roster;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Dice;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class HealingSchedule {
     private final HealingCluster cluster;
     private final Scheduler scheduler;
     private final World world;
-    private final Dice dice;
+    private final PartDice dice;
     private final int returnStep;
 
     HealingSchedule(long seed, int returnStep) {
@@ -43,7 +43,7 @@ final class HealingSchedule {
     boolean run() {
         cluster.start();
         Map<ShardId, Long> spread = spread();
-        Node victim = dice.chance(0.3)
+        SimulatedNode victim = dice.chance(0.3)
                 ? cluster.controlLeader()
                 : dice.pick(world.nodes().stream()
                         .filter(node -> !cluster.shardsOf(node).isEmpty())
@@ -73,7 +73,7 @@ final class HealingSchedule {
         return hadEnded;
     }
 
-    private Runnable loseIt(Node victim) {
+    private Runnable loseIt(SimulatedNode victim) {
         Runnable comeBack = takeAway(victim);
         long goneMs = scheduler.nowMs();
         cluster.await("it is lost", () -> cluster.isLost(victim));
@@ -81,7 +81,7 @@ final class HealingSchedule {
         return comeBack;
     }
 
-    private Runnable takeAway(Node victim) {
+    private Runnable takeAway(SimulatedNode victim) {
         return switch (dice.nextInt(4)) {
             case 0 -> {
                 victim.pause();
@@ -104,15 +104,15 @@ final class HealingSchedule {
 
     /** Only the programs die, so that no disk is in doubt beside an empty one. */
     private void restartOthers() {
-        List<Node> restarted = switch (dice.nextInt(4)) {
+        List<SimulatedNode> restarted = switch (dice.nextInt(4)) {
             case 0 -> world.nodes();
             case 1 -> List.of(cluster.controlLeader());
             case 2 -> List.of(dice.pick(world.nodes()));
             default -> List.of();
         };
-        restarted.forEach(Node::kill);
+        restarted.forEach(SimulatedNode::kill);
         scheduler.runFor(dice.nextInt(3000));
-        restarted.forEach(Node::start);
+        restarted.forEach(SimulatedNode::start);
     }
 
     private List<?> progress() {

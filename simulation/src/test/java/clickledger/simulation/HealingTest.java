@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -165,7 +165,7 @@ class HealingTest {
         cluster.world.nodes().stream()
                 .filter(node -> !control.contains(node.id()))
                 .limit(4)
-                .forEach(Node::crash);
+                .forEach(SimulatedNode::crash);
 
         assertItWaits("half of the cluster is out of reach");
     }
@@ -191,10 +191,10 @@ class HealingTest {
     @Test
     void afterAStopOfTheWholeClusterItsLastNodeGetsItsFullTime() {
         start("aabbcc", 3);
-        cluster.world.nodes().forEach(Node::kill);
+        cluster.world.nodes().forEach(SimulatedNode::kill);
         cluster.scheduler.runFor(3 * AFTER_MS);
 
-        cluster.world.nodes().stream().skip(1).forEach(Node::start);
+        cluster.world.nodes().stream().skip(1).forEach(SimulatedNode::start);
 
         assertItGetsItsFullTime(node(1));
     }
@@ -216,7 +216,7 @@ class HealingTest {
         node(1).crash();
         cluster.scheduler.runFor(AFTER_MS - 5000);
 
-        Node leader = cluster.controlLeader();
+        SimulatedNode leader = cluster.controlLeader();
         leader.kill();
         leader.start();
         cluster.scheduler.runFor(5000 + NOTICED_MS);
@@ -242,11 +242,11 @@ class HealingTest {
     void norIsOneThatOnlyOneOtherReaches() {
         start("aabbcc", 3);
         List<Integer> control = cluster.world.roster().nodesOf(ShardId.CONTROL);
-        List<Node> pair = cluster.world.nodes().stream()
+        List<SimulatedNode> pair = cluster.world.nodes().stream()
                 .filter(node -> !control.contains(node.id()))
                 .limit(2)
                 .toList();
-        for (Node other : cluster.world.nodes()) {
+        for (SimulatedNode other : cluster.world.nodes()) {
             if (!pair.contains(other)) {
                 cluster.world.network().cut(pair.getFirst().id(), other.id());
                 cluster.world.network().cut(other.id(), pair.getFirst().id());
@@ -279,8 +279,8 @@ class HealingTest {
     @Test
     void itWaitsForRoomAndThenGoesOn() {
         start("aabbcc", 3);
-        Node holder = node(cluster.world.roster().nodesOf(LIST).getFirst());
-        Node neighbour = node(holder.id() % 2 == 0 ? holder.id() - 1 : holder.id() + 1);
+        SimulatedNode holder = node(cluster.world.roster().nodesOf(LIST).getFirst());
+        SimulatedNode neighbour = node(holder.id() % 2 == 0 ? holder.id() - 1 : holder.id() + 1);
         // A little above the reserve.
         neighbour.dataDisk().setFreeBytes(1300);
         holder.crash();
@@ -319,11 +319,11 @@ class HealingTest {
     void aReceiverThatDiesIsHealedInItsTurn() {
         start("aaaabbbbcccc", 3);
         Roster before = cluster.world.roster();
-        Node first = node(before.nodesOf(LIST).getFirst());
+        SimulatedNode first = node(before.nodesOf(LIST).getFirst());
         first.crash();
         cluster.await("it is lost", () -> cluster.isLost(first));
 
-        Node receiver = receiverOf(LIST, before);
+        SimulatedNode receiver = receiverOf(LIST, before);
         receiver.crash();
 
         awaitHealed(receiver);
@@ -334,22 +334,22 @@ class HealingTest {
         cluster = new HealingCluster(1, zones, replicas).start();
     }
 
-    private Node node(int id) {
+    private SimulatedNode node(int id) {
         return cluster.world.node(id);
     }
 
-    private Node receiverOf(ShardId shard, Roster before) {
+    private SimulatedNode receiverOf(ShardId shard, Roster before) {
         return node(cluster.world.roster().nodesOf(shard).stream()
                 .filter(id -> !before.nodesOf(shard).contains(id))
                 .findAny()
                 .orElseThrow());
     }
 
-    private void assign(Node node, Roster.Duty duty) {
+    private void assign(SimulatedNode node, Roster.Duty duty) {
         cluster.inspector.ask(ShardId.CONTROL, new RosterChange.Assign(node.id(), duty));
     }
 
-    private boolean votesAnywhere(Node node) {
+    private boolean votesAnywhere(SimulatedNode node) {
         return cluster.world.groups().stream()
                 .flatMap(group -> group.leaders().stream())
                 .flatMap(leader -> leader.report().stream())
@@ -362,13 +362,13 @@ class HealingTest {
         assertThat(cluster.healing().notes()).isNotEmpty().allMatch(note -> note.contains(why));
     }
 
-    private void assertItGetsItsFullTime(Node node) {
+    private void assertItGetsItsFullTime(SimulatedNode node) {
         cluster.scheduler.runFor(AFTER_MS - 4000);
         assertThat(cluster.duty(node)).isEqualTo(Roster.Duty.ACTIVE);
         awaitHealed(node);
     }
 
-    private void awaitHealed(Node node) {
+    private void awaitHealed(SimulatedNode node) {
         cluster.await("it is healed", () -> cluster.isLost(node) && cluster.isWhole());
         cluster.assertAllConfirmedIsKept();
     }

@@ -5,8 +5,8 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.Violation;
 import clickledger.simulation.world.World;
 import java.util.EnumSet;
@@ -59,7 +59,7 @@ final class IdentitySchedule {
     private void stormDuringFounding() {
         scheduler.runFor(0);
         for (int faults = 1 + random.nextInt(12); faults > 0; faults--) {
-            Node node = anyNode();
+            SimulatedNode node = anyNode();
             switch (random.nextInt(8)) {
                 case 0 -> node.crash();
                 case 1 -> node.mount(node.newDisk(), node.configDisk());
@@ -83,7 +83,7 @@ final class IdentitySchedule {
 
     private void putBackMachine() {
         write(1000);
-        Node node = anyNode();
+        SimulatedNode node = anyNode();
         SimulatedDisk oldData = node.dataDisk().copy();
         SimulatedDisk oldConfig = node.configDisk().copy();
         writeWithoutOneNode(1500);
@@ -106,7 +106,7 @@ final class IdentitySchedule {
         }
     }
 
-    private Node anyNode() {
+    private SimulatedNode anyNode() {
         return world.node(1 + random.nextInt(world.nodes().size()));
     }
 }

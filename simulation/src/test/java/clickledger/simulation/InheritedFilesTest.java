@@ -15,8 +15,8 @@ import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
@@ -77,18 +77,18 @@ class InheritedFilesTest {
         script.skip(2 * DAY_MS);
         script.grow();
         script.pass(2000);
-        List<Member> members = script.world.group(CHILD).members();
+        List<SimulatedMember> members = script.world.group(CHILD).members();
         String lost = members.getFirst().disk().files().list().stream()
                 .filter(name -> name.startsWith(prefix))
                 .findFirst()
                 .orElseThrow();
 
-        script.world.nodes().forEach(Node::expectDamagedFiles);
-        for (Member member : members) {
+        script.world.nodes().forEach(SimulatedNode::expectDamagedFiles);
+        for (SimulatedMember member : members) {
             member.node().dataDisk().delete(CHILD + "/files/" + lost);
         }
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
 
         script.sendVoid(old);
         script.sendVoid(voided);
@@ -105,8 +105,8 @@ class InheritedFilesTest {
         }
         sealAfter(script, 3);
         script.world.nodes().forEach(node -> node.setScrubsSlowly(true));
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
         script.pass(20_000);
         loseFirstOfParent(script, "manifest-");
 
@@ -142,7 +142,7 @@ class InheritedFilesTest {
                 .dataDisk()
                 .paths(PARENT + "/files/" + prefix + ".*")
                 .getFirst();
-        for (Node node : script.world.nodes()) {
+        for (SimulatedNode node : script.world.nodes()) {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);
         }
@@ -154,10 +154,10 @@ class InheritedFilesTest {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());
         script.sendVoid(script.send(script.moving()));
         sealAfter(script, 3);
-        Node first = script.world.node(1);
+        SimulatedNode first = script.world.node(1);
         String path = first.dataDisk().paths(PARENT + "/files/verdicts-.*").getFirst();
         byte[] content = first.dataDisk().peek(path);
-        for (Node node : script.world.nodes()) {
+        for (SimulatedNode node : script.world.nodes()) {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);
         }
@@ -177,10 +177,10 @@ class InheritedFilesTest {
         HandOverScript script = new HandOverScript(UnaryOperator.identity());
         script.send(script.moving());
         sealAfter(script, 3);
-        Node first = script.world.node(1);
+        SimulatedNode first = script.world.node(1);
         String path = first.dataDisk().paths(PARENT + "/files/attempts-.*").getFirst();
         byte[] content = first.dataDisk().peek(path);
-        for (Node node : script.world.nodes()) {
+        for (SimulatedNode node : script.world.nodes()) {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);
         }
@@ -234,8 +234,8 @@ class InheritedFilesTest {
                                 ? fault.in(Product.clicks(context.node(), new ParquetArchive()), _ -> strikes.get())
                                 : real)
                         .open(context, checkpoint));
-        script.world.nodes().forEach(Node::noteWrongDecisions);
-        script.world.nodes().forEach(Node::noteWrongState);
+        script.world.nodes().forEach(SimulatedNode::noteWrongDecisions);
+        script.world.nodes().forEach(SimulatedNode::noteWrongState);
         Attempt repeated = script.send(script.moving());
         Attempt voided = script.send(script.moving());
         script.inspector.ask(PARENT, new SaveCheckpoint());

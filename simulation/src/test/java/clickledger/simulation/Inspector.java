@@ -8,9 +8,9 @@ import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +35,7 @@ record Inspector(World world) {
     }
 
     /** A member that only stores is made to compute if it refuses for that reason. That must cure no other failure. */
-    <R> R await(ShardId shard, Member member, Request<R> request, Predicate<R> wanted) {
+    <R> R await(ShardId shard, SimulatedMember member, Request<R> request, Predicate<R> wanted) {
         int node = member.node().id();
         return poll(
                 shard + " on node " + node + " " + request,
@@ -51,7 +51,7 @@ record Inspector(World world) {
                 wanted);
     }
 
-    <R> R await(Node node, Request<R> request, Predicate<R> wanted) {
+    <R> R await(SimulatedNode node, Request<R> request, Predicate<R> wanted) {
         return poll(
                 "node " + node.id() + " " + request,
                 () -> world.outside().callNode(node.id(), request, TIMEOUT_MS),
@@ -59,7 +59,7 @@ record Inspector(World world) {
     }
 
     /** Has the lead passed to the member, as often as it takes. */
-    <R> R askAsLeader(Member member, Request<R> request) {
+    <R> R askAsLeader(SimulatedMember member, Request<R> request) {
         return poll(
                 member.shard() + " on node " + member.node().id() + " " + request,
                 () -> {
@@ -72,14 +72,15 @@ record Inspector(World world) {
     /** For a bare majority that has just started. If a machine of it has rebooted, it must refuse until an operator's word. */
     void trustAfterRefusal() {
         world.scheduler().runFor(2 * TIMEOUT_MS);
-        List<Node> doubted = world.nodes().stream().filter(Node::isInDoubt).toList();
+        List<SimulatedNode> doubted =
+                world.nodes().stream().filter(SimulatedNode::isInDoubt).toList();
         check(
                 doubted.isEmpty()
                         || world.groups().stream()
                                 .allMatch(group -> group.leaders().isEmpty()),
                 Invariant.OLD_DISK_IS_REFUSED,
                 () -> "a shard serves without a word: " + world.groups());
-        doubted.forEach(Node::trust);
+        doubted.forEach(SimulatedNode::trust);
     }
 
     void check(boolean holds, Invariant invariant, Supplier<String> detail) {

@@ -9,7 +9,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.storage.archive.ParquetArchive;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +26,8 @@ class LargeMendTest {
     @Test
     void historiesThatNoEntryHoldsAreLoggedInSeveral() {
         HandOverScript script = new HandOverScript(this::missingClicks);
-        script.world.nodes().forEach(Node::noteWrongDecisions);
-        script.world.nodes().forEach(Node::noteWrongState);
+        script.world.nodes().forEach(SimulatedNode::noteWrongDecisions);
+        script.world.nodes().forEach(SimulatedNode::noteWrongState);
         List<Attempt> clicks =
                 Stream.generate(() -> script.send(script.staying())).limit(40).toList();
         script.inspector.ask(PARENT, new SaveCheckpoint());

@@ -9,7 +9,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,7 @@ class LateCopyTest {
         assertThat(world.scheduler().runUntil(() -> isChecked, 15_000)).isTrue();
         world.scheduler().runFor(delayMs);
         assertThat(slowCopies).hasSize(2);
-        List<Member> sound = world.group(CLICKS).members().stream()
+        List<SimulatedMember> sound = world.group(CLICKS).members().stream()
                 .filter(member -> !member.equals(trigger.victim()))
                 .toList();
         slowCopies.forEach(Runnable::run);

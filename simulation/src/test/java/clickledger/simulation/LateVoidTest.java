@@ -8,11 +8,11 @@ import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -43,15 +43,16 @@ class LateVoidTest {
         Inspector inspector = new Inspector(world);
         Attempt click = new Attempt("c", 1, 1, spec.createdAtMs(), 5, null);
         inspector.ask(SHARD, new StoreAttempts(AttemptRows.pack(List.of(click)), 1));
-        inspector.ask(SHARD, new StoreVerdicts(List.of(verdict("other", Verdict.Action.RETRACT))));
+        inspector.ask(SHARD, new StoreVerdicts(List.of(verdict("other", FraudVerdict.Action.RETRACT))));
         scheduler.runFor(10_000);
-        Node leader = world.group(SHARD).leaders().getFirst().node();
+        SimulatedNode leader = world.group(SHARD).leaders().getFirst().node();
         scheduler.runFor(100);
         world.nodes().stream()
                 .filter(node -> node != leader)
                 .forEach(node -> world.network().cut(leader.id(), node.id()));
         CompletableFuture<?> answer = world.outside()
-                .callReplica(leader.id(), SHARD, new StoreVerdicts(List.of(verdict(LATE, Verdict.Action.VOID))), 5000);
+                .callReplica(
+                        leader.id(), SHARD, new StoreVerdicts(List.of(verdict(LATE, FraudVerdict.Action.VOID))), 5000);
         scheduler.runFor(300);
         leader.crash();
         boolean logged = leader.dataDisk().paths(SHARD + "/log/.*").stream()
@@ -59,7 +60,7 @@ class LateVoidTest {
         scheduler.runFor(10_000);
         assertThat(answer).isCompletedExceptionally();
         if (undone) {
-            StoreVerdicts undo = new StoreVerdicts(List.of(verdict(LATE, Verdict.Action.RETRACT)), List.of(0));
+            StoreVerdicts undo = new StoreVerdicts(List.of(verdict(LATE, FraudVerdict.Action.RETRACT)), List.of(0));
             assertThat(inspector.ask(SHARD, undo).status(0)).isEqualTo(ItemStatus.NO_VOID);
         }
 
@@ -81,7 +82,7 @@ class LateVoidTest {
         return logged;
     }
 
-    private static Verdict verdict(String id, Verdict.Action action) {
-        return new Verdict(id, "c", action, null, null, "ann");
+    private static FraudVerdict verdict(String id, FraudVerdict.Action action) {
+        return new FraudVerdict(id, "c", action, null, null, "ann");
     }
 }

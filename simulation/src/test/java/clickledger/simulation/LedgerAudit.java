@@ -16,7 +16,7 @@ import clickledger.core.ledger.TimeRange;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.Truth.Window;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.testkit.CountingModel.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +79,7 @@ final class LedgerAudit {
     /** Only leaders give entries, so each replica gets to lead. */
     private List<LedgerEntry> agreedEntries(Group group) {
         List<LedgerEntry> agreed = null;
-        for (Member member : group.members()) {
+        for (SimulatedMember member : group.members()) {
             List<LedgerEntry> own = new ArrayList<>();
             for (long advertiserId = 1; advertiserId <= Readers.ADVERTISERS; advertiserId++) {
                 if (inspector

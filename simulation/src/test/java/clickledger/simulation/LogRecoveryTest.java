@@ -10,8 +10,8 @@ import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.machine.UnreadableException;
 import clickledger.core.replica.ShardId;
 import clickledger.raft.Base;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
@@ -65,7 +65,7 @@ class LogRecoveryTest {
 
         int play() {
             keepAdding(0);
-            Node victim = world.node(1 + scheduler.random().nextInt(3));
+            SimulatedNode victim = world.node(1 + scheduler.random().nextInt(3));
             victim.crashWhen(step -> step.contains("renames " + LOG + "/log_"));
             await(() -> !victim.running());
             for (int cuts = 0; cuts < 20; cuts++) {
@@ -85,11 +85,11 @@ class LogRecoveryTest {
             world.nodes().forEach(node -> node.dataDisk().makeTearsUnreadable());
             for (int cuts = 0; cuts < 10; cuts++) {
                 int before = confirmed.size();
-                await(() -> confirmed.size() > before && world.nodes().stream().allMatch(Node::ready));
+                await(() -> confirmed.size() > before && world.nodes().stream().allMatch(SimulatedNode::ready));
                 world.nodes()
                         .forEach(node -> node.crashWhen(step -> step.matches(".*syncs " + LOG + "/log_\\d+\\.v2")));
                 scheduler.runFor(100);
-                for (Node node : world.nodes()) {
+                for (SimulatedNode node : world.nodes()) {
                     node.crashWhen(null);
                     node.cutPower();
                     node.start();
@@ -99,7 +99,7 @@ class LogRecoveryTest {
         }
 
         private int audit() {
-            await(() -> world.nodes().stream().allMatch(Node::ready));
+            await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
             List<Long> expected = List.copyOf(confirmed);
             assertThat(new Inspector(world)
                             .ask(SHARD, new NumberList.Read(true))
@@ -108,7 +108,7 @@ class LogRecoveryTest {
             return expected.size();
         }
 
-        private void damageTheLastFile(Node victim) {
+        private void damageTheLastFile(SimulatedNode victim) {
             SimulatedDisk disk = victim.dataDisk();
             LogFolder folder = new LogFolder(disk, LOG);
             String path;

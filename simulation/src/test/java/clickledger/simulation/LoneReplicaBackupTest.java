@@ -13,7 +13,7 @@ import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
@@ -43,8 +43,8 @@ class LoneReplicaBackupTest {
     private final Schedule schedule = new Schedule(
             0, Setup.small(16, false, 200), real -> (context, checkpoint) -> open(real, context, checkpoint));
     private final World world = schedule.world();
-    private final Node down = world.node(2);
-    private final Node voter = world.node(3);
+    private final SimulatedNode down = world.node(2);
+    private final SimulatedNode voter = world.node(3);
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
     private final BackupFolder folder = new BackupFolder(disk);
 

@@ -7,7 +7,7 @@ import clickledger.core.model.ItemStatus;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,12 +56,12 @@ class LongOutageTest {
         List<List<Attempt>> spool = new ArrayList<>(List.of(clicks("under-way", time.nowMs())));
         writers.sendAttempts(spool.getFirst());
         world.scheduler().runFor(world.scheduler().random().nextInt(30));
-        List<Node> away = RegionsTest.nodesOf(world, region);
+        List<SimulatedNode> away = RegionsTest.nodesOf(world, region);
         away.forEach(
                 switch (outage) {
                     case CUT_OFF -> world.network()::isolate;
-                    case NO_POWER -> Node::cutPower;
-                    case PAUSED -> Node::pause;
+                    case NO_POWER -> SimulatedNode::cutPower;
+                    case PAUSED -> SimulatedNode::pause;
                 });
         for (int halfHour = 0; halfHour < HALF_HOURS; halfHour++) {
             spool.add(clicks("kept-" + halfHour, time.nowMs()));
@@ -82,12 +82,12 @@ class LongOutageTest {
         }
         schedule.faults().awaitRecovery();
 
-        RegionsTest.nodesOf(world, region.equals("a") ? "b" : "a").forEach(Node::kill);
+        RegionsTest.nodesOf(world, region.equals("a") ? "b" : "a").forEach(SimulatedNode::kill);
         schedule.clickAds(20);
         assertThat(world.scheduler().runUntil(writers::allAnswered, 10_000))
                 .as("it stands in for another region")
                 .isTrue();
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
 
         schedule.audit(schedule.sealAll());
         assertThat(writers.confirmed)

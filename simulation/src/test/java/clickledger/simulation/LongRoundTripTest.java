@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ class LongRoundTripTest {
         assertThat(world.scheduler().runUntil(() -> !writers.confirmed.isEmpty(), 120_000))
                 .as("a click is confirmed within two minutes")
                 .isTrue();
-        assertThat(world.scheduler().runUntil(() -> world.nodes().stream().allMatch(Node::ready), 120_000))
+        assertThat(world.scheduler().runUntil(() -> world.nodes().stream().allMatch(SimulatedNode::ready), 120_000))
                 .as("every node gets ready")
                 .isTrue();
 

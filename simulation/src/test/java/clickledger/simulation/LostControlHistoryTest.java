@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.aside.SetAside;
 import clickledger.core.clicks.ids.ClickFilter;
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.tokens.Role;
@@ -142,10 +142,10 @@ class LostControlHistoryTest {
         inspector.ask(CONTROL, CreditRequests.Store.of(author, credits(from, to), false));
     }
 
-    private static List<Credit> credits(int from, int to) {
+    private static List<GivenCredit> credits(int from, int to) {
         return IntStream.range(from, to)
-                .mapToObj(
-                        n -> new Credit("c" + n, 7, 1000 + n, Credit.Kind.GOODWILL, "x".repeat(200), null, null, null))
+                .mapToObj(n -> new GivenCredit(
+                        "c" + n, 7, 1000 + n, GivenCredit.Kind.GOODWILL, "x".repeat(200), null, null, null))
                 .toList();
     }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -22,13 +22,13 @@ class LostDisksConsentTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final World world = Product.worldOfLists(scheduler, 3, NumberList::new);
     private final Group group = world.group(ShardId.click(0));
-    private final Node survivor = world.node(1);
-    private final List<Node> others = List.of(world.node(2), world.node(3));
+    private final SimulatedNode survivor = world.node(1);
+    private final List<SimulatedNode> others = List.of(world.node(2), world.node(3));
 
     @BeforeEach
     void serve() {
         new Inspector(world).ask(group.shard(), new NumberList.Add(0, 100));
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         scheduler.runFor(2000);
     }
 
@@ -44,7 +44,7 @@ class LostDisksConsentTest {
 
     @Test
     void aFileFromBeforeTheStartCountsForNothing() throws IOException {
-        world.nodes().forEach(Node::kill);
+        world.nodes().forEach(SimulatedNode::kill);
         consent();
         survivor.start();
 
@@ -53,7 +53,7 @@ class LostDisksConsentTest {
 
     @Test
     void itGivesUpNoDiskThatHasAnsweredSince() throws IOException {
-        others.forEach(Node::cutPower);
+        others.forEach(SimulatedNode::cutPower);
         others.getFirst().start();
         scheduler.runFor(5000);
         consent();
@@ -64,7 +64,7 @@ class LostDisksConsentTest {
 
     @Test
     void itDoesNotWaitForNodesThatStayAway() throws IOException {
-        others.forEach(Node::kill);
+        others.forEach(SimulatedNode::kill);
         scheduler.runFor(5000);
         consent();
         scheduler.runFor(11 * 60_000);
@@ -74,7 +74,7 @@ class LostDisksConsentTest {
 
     @Test
     void norDoesItWaitInAPausedNode() throws IOException {
-        others.forEach(Node::kill);
+        others.forEach(SimulatedNode::kill);
         scheduler.runFor(5000);
         survivor.pause();
         consent();
@@ -91,12 +91,12 @@ class LostDisksConsentTest {
         assertThat(survivor.dataDisk().exists(FILE)).isFalse();
 
         consent();
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
     }
 
     private void startOthersEmpty() {
         others.forEach(node -> node.mount(node.newDisk(), node.configDisk()));
-        others.forEach(Node::start);
+        others.forEach(SimulatedNode::start);
     }
 
     private void consent() throws IOException {

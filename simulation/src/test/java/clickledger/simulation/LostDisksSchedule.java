@@ -8,8 +8,8 @@ import clickledger.cluster.members.RosterCopy;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,15 +51,16 @@ final class LostDisksSchedule {
     /** Gives the count of numbers that were kept. */
     int run() {
         add();
-        await("the cluster is founded", () -> world.nodes().stream().allMatch(Node::ready));
+        await("the cluster is founded", () -> world.nodes().stream().allMatch(SimulatedNode::ready));
         scheduler.runFor(2000);
-        List<Node> lost = shuffled(world.nodes());
-        Node sleeper = lost.removeFirst();
+        List<SimulatedNode> lost = shuffled(world.nodes());
+        SimulatedNode sleeper = lost.removeFirst();
         Roster sleepers = world.roster();
         sleeper.crash();
         int kept = added;
         add();
-        Node newcomer = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:4", "", null)));
+        SimulatedNode newcomer =
+                world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:4", "", null)));
         newcomer.start();
         switch (change) {
             case SLEEPER_IS_DRAINED -> drain(sleeper, newcomer);
@@ -97,7 +98,7 @@ final class LostDisksSchedule {
         return kept;
     }
 
-    private void drain(Node sleeper, Node newcomer) {
+    private void drain(SimulatedNode sleeper, SimulatedNode newcomer) {
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(sleeper.id(), Roster.Duty.DRAINED));
         await(
                 "the replicas move",
@@ -110,7 +111,7 @@ final class LostDisksSchedule {
         addForAll();
     }
 
-    private void teach(Node newcomer, Node sleeper) {
+    private void teach(SimulatedNode newcomer, SimulatedNode sleeper) {
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(sleeper.id(), Roster.Duty.DRAINED));
         long end = world.group(LIST).members().stream()
                 .flatMap(member -> member.raft().stream())
@@ -126,16 +127,16 @@ final class LostDisksSchedule {
                         .isPresent());
     }
 
-    private void remove(Node voter, Node newcomer) {
+    private void remove(SimulatedNode voter, SimulatedNode newcomer) {
         inspector.ask(ShardId.CONTROL, new RosterChange.Assign(voter.id(), Roster.Duty.LEAVING));
         await("the voter is removed", () -> world.roster().find(voter.id()).isEmpty() && newcomer.ready());
         voter.crash();
         addForAll();
     }
 
-    private void loseMachines(List<Node> lost, Node sleeper, Roster roster) throws IOException {
+    private void loseMachines(List<SimulatedNode> lost, SimulatedNode sleeper, Roster roster) throws IOException {
         FirstDisks founding = FirstDisks.read(sleeper.configDisk()).orElseThrow();
-        for (Node node : lost) {
+        for (SimulatedNode node : lost) {
             node.mount(node.newDisk(), node.newDisk());
             RosterCopy.write(node.configDisk(), roster);
             founding.write(node.configDisk());
@@ -147,10 +148,10 @@ final class LostDisksSchedule {
 
     private void followTheRunbook(Roster roster) throws IOException {
         int longestGapMs = scheduler.chance(0.5) ? 10 : 6000;
-        List<Node> listed = world.nodes().stream()
+        List<SimulatedNode> listed = world.nodes().stream()
                 .filter(node -> roster.find(node.id()).isPresent())
                 .toList();
-        for (Node node : shuffled(listed)) {
+        for (SimulatedNode node : shuffled(listed)) {
             node.start();
             scheduler.runFor(1 + scheduler.random().nextInt(longestGapMs));
             node.dataDisk().replace("lost-disks-are-gone", new byte[0]);
@@ -171,8 +172,8 @@ final class LostDisksSchedule {
         scheduler.runFor(2000);
     }
 
-    private List<Node> shuffled(List<Node> nodes) {
-        List<Node> copy = new ArrayList<>(nodes);
+    private List<SimulatedNode> shuffled(List<SimulatedNode> nodes) {
+        List<SimulatedNode> copy = new ArrayList<>(nodes);
         Collections.shuffle(copy, scheduler.random());
         return copy;
     }

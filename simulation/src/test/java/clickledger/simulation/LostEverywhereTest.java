@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -15,9 +15,9 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import java.util.List;
@@ -55,15 +55,15 @@ class LostEverywhereTest {
     void verdictHistories(boolean absent, boolean restart) {
         for (int i = 0; i < CLICKS; i++) {
             click("c" + i);
-            send("c" + i, Verdict.Action.VOID, clickedMs);
+            send("c" + i, FraudVerdict.Action.VOID, clickedMs);
         }
         assertThat(sealedClicks(day)).isZero();
 
         lose("histories-.*", absent, restart);
 
-        assertThat(send("c0", Verdict.Action.VOID, clickedMs)).isEqualTo(ItemStatus.DUPLICATE);
+        assertThat(send("c0", FraudVerdict.Action.VOID, clickedMs)).isEqualTo(ItemStatus.DUPLICATE);
         for (int i = 0; i < 10; i++) {
-            assertStored("c" + i, Verdict.Action.RETRACT, null);
+            assertStored("c" + i, FraudVerdict.Action.RETRACT, null);
         }
         assertThat(sealedClicks(day + 1)).isEqualTo(10);
         awaitHealth();
@@ -81,14 +81,14 @@ class LostEverywhereTest {
         }
         errs = false;
         assertThat(sealedClicks(day)).isEqualTo(CLICKS);
-        for (Member member : world.group(SHARD).members()) {
+        for (SimulatedMember member : world.group(SHARD).members()) {
             inspector.await(SHARD, member, new AfterCheck<>(day, new ReadClickStatus()), _ -> true);
         }
 
         lose("ids-mended-.*", true, true);
 
         for (int i = 0; i < 10; i++) {
-            assertStored("c" + i, Verdict.Action.VOID, clickedMs);
+            assertStored("c" + i, FraudVerdict.Action.VOID, clickedMs);
         }
         assertThat(sealedClicks(day + 1)).isEqualTo(-10);
         awaitHealth();
@@ -105,7 +105,7 @@ class LostEverywhereTest {
 
         lose("ids-.*locator", true, true);
 
-        assertStored("c0", Verdict.Action.VOID, clickedMs);
+        assertStored("c0", FraudVerdict.Action.VOID, clickedMs);
         assertThat(sealedClicks(day)).isEqualTo(CLICKS - 1);
         assertDuplicateVerdictsWereStoredTwice();
     }
@@ -123,15 +123,17 @@ class LostEverywhereTest {
         lose("ids-.*locator", absent, true);
 
         for (int i = 0; i < CLICKS; i += 2) {
-            assertStored("c" + i, Verdict.Action.VOID, clickedMs);
+            assertStored("c" + i, FraudVerdict.Action.VOID, clickedMs);
         }
         assertThat(sealedClicks(day)).isEqualTo(CLICKS / 2);
-        for (Member member : world.group(SHARD).members()) {
+        for (SimulatedMember member : world.group(SHARD).members()) {
             inspector.await(SHARD, member, new AfterCheck<>(day, new ReadClickStatus()), _ -> true);
         }
         for (int i = 0; i < CLICKS; i++) {
             assertStored(
-                    "c" + i, i % 2 == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID, i % 2 == 0 ? null : clickedMs);
+                    "c" + i,
+                    i % 2 == 0 ? FraudVerdict.Action.RETRACT : FraudVerdict.Action.VOID,
+                    i % 2 == 0 ? null : clickedMs);
         }
         assertThat(sealedClicks(day + 1)).isZero();
         awaitHealth();
@@ -143,7 +145,7 @@ class LostEverywhereTest {
                 .truthOf(SHARD, time.nowMs())
                 .rows();
         for (Truth.Judged told : writers.confirmed) {
-            if (told.item() instanceof Verdict && told.status() == ItemStatus.DUPLICATE) {
+            if (told.item() instanceof FraudVerdict && told.status() == ItemStatus.DUPLICATE) {
                 assertThat(rows)
                         .filteredOn(row -> row.item().equals(told.item()))
                         .hasSizeGreaterThan(1);
@@ -166,7 +168,7 @@ class LostEverywhereTest {
     private void lose(String names, boolean absent, boolean restart) {
         inspector.ask(SHARD, new SaveCheckpoint());
         scheduler.runFor(5000);
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.expectDamagedFiles();
             if (restart) {
                 node.crash();
@@ -175,7 +177,7 @@ class LostEverywhereTest {
                     .isNotEmpty()
                     .allSatisfy(absent ? node.dataDisk()::takeTargetAway : node.dataDisk()::flipBit);
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
     }
 
     private void click(String clickId) {
@@ -190,12 +192,12 @@ class LostEverywhereTest {
     }
 
     /** A leader that meets the damage stops, and the request is sent again. The seal shows that it took effect once. */
-    private void assertStored(String clickId, Verdict.Action action, Long eventTimeMs) {
+    private void assertStored(String clickId, FraudVerdict.Action action, Long eventTimeMs) {
         assertThat(send(clickId, action, eventTimeMs)).isIn(ItemStatus.ACCEPTED, ItemStatus.DUPLICATE);
     }
 
-    private ItemStatus send(String clickId, Verdict.Action action, Long eventTimeMs) {
-        writers.sendVerdicts(List.of(new Verdict("v", clickId, action, null, eventTimeMs, "t")));
+    private ItemStatus send(String clickId, FraudVerdict.Action action, Long eventTimeMs) {
+        writers.sendVerdicts(List.of(new FraudVerdict("v", clickId, action, null, eventTimeMs, "t")));
         assertThat(scheduler.runUntil(writers::allAnswered, Inspector.PATIENCE_MS))
                 .as("the %s is answered", action.name().toLowerCase(Locale.ROOT))
                 .isTrue();

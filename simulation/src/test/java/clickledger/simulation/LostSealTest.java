@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.clicks.requests.StoreAttempts;
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.ledger.CountReads;
 import clickledger.core.ledger.Sealing;
 import clickledger.core.model.Attempt;
@@ -20,8 +20,8 @@ import clickledger.core.sealing.Seal;
 import clickledger.core.time.AdvanceClock;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.io.IOException;
@@ -114,7 +114,8 @@ class LostSealTest {
         CreditRequests.Store credits = CreditRequests.Store.of(
                 "finance",
                 IntStream.rangeClosed(1, 12)
-                        .mapToObj(id -> new Credit("k" + id, id, 50_000, Credit.Kind.GOODWILL, "why", null, null, null))
+                        .mapToObj(id -> new GivenCredit(
+                                "k" + id, id, 50_000, GivenCredit.Kind.GOODWILL, "why", null, null, null))
                         .toList(),
                 false);
         story.lose(() -> {
@@ -244,17 +245,17 @@ class LostSealTest {
             scheduler.runFor(1000);
             scheduler.demandOnly(EnumSet.complementOf(EnumSet.of(Invariant.ONE_HISTORY)));
             seal(lastLost + 1);
-            world.nodes().forEach(Node::crash);
-            world.nodes().forEach(Node::start);
+            world.nodes().forEach(SimulatedNode::crash);
+            world.nodes().forEach(SimulatedNode::start);
             seal(lastLost + 2);
             audit(lastLost + 2);
         }
 
         /** The losers go on from a node that has only the first clicks. */
         void lose(Runnable losing) throws IOException {
-            Node witness = world.node(1);
-            Node forgetful = world.node(2);
-            Node behind = world.node(3);
+            SimulatedNode witness = world.node(1);
+            SimulatedNode forgetful = world.node(2);
+            SimulatedNode behind = world.node(3);
             awaitReady(world.nodes());
             write();
             scheduler.runFor(2000);
@@ -293,18 +294,18 @@ class LostSealTest {
                     world.nodes().stream().map(node -> node.configDisk().copy()).toList();
             losing.run();
             scheduler.runFor(2000);
-            world.nodes().forEach(Node::kill);
-            for (Node node : world.nodes()) {
+            world.nodes().forEach(SimulatedNode::kill);
+            for (SimulatedNode node : world.nodes()) {
                 SimulatedDisk data = withLosersOf(oldData.get(node.id() - 1), node);
                 assertThat(node.promises().putBackMachine(data, oldConfig.get(node.id() - 1), false))
                         .isTrue();
                 node.expectDamage();
             }
-            world.nodes().forEach(Node::start);
+            world.nodes().forEach(SimulatedNode::start);
             awaitReady(world.nodes());
         }
 
-        private SimulatedDisk withLosersOf(SimulatedDisk oldData, Node node) throws IOException {
+        private SimulatedDisk withLosersOf(SimulatedDisk oldData, SimulatedNode node) throws IOException {
             SimulatedDisk data = node.dataDisk().copy();
             for (ShardId shard : losers) {
                 for (String path : data.paths(shard + "/.*")) {
@@ -358,8 +359,8 @@ class LostSealTest {
             inspector.await(ShardId.CONTROL, new GetPeriod(period), status -> status.seal() != null);
         }
 
-        void awaitReady(List<Node> nodes) {
-            assertThat(scheduler.runUntil(() -> nodes.stream().allMatch(Node::ready), Inspector.PATIENCE_MS))
+        void awaitReady(List<SimulatedNode> nodes) {
+            assertThat(scheduler.runUntil(() -> nodes.stream().allMatch(SimulatedNode::ready), Inspector.PATIENCE_MS))
                     .as("a node is not ready")
                     .isTrue();
         }

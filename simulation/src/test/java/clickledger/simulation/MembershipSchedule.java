@@ -6,9 +6,9 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class MembershipSchedule {
     private final Scheduler scheduler;
     private final World world;
     private final Inspector inspector;
-    private final List<Node> living = new ArrayList<>();
+    private final List<SimulatedNode> living = new ArrayList<>();
     private int added;
 
     MembershipSchedule(long seed) {
@@ -38,13 +38,13 @@ final class MembershipSchedule {
     int run() {
         add();
         awaitPlaced();
-        Node sleeper = pick(living);
+        SimulatedNode sleeper = pick(living);
         sleeper.crash();
         for (int swaps = scheduler.random().nextInt(3); swaps > 0; swaps--) {
             swapANode(sleeper);
         }
         destroyAMinority(sleeper);
-        for (Node node : living) {
+        for (SimulatedNode node : living) {
             if (scheduler.chance(0.3)) {
                 node.crash();
             }
@@ -55,7 +55,7 @@ final class MembershipSchedule {
         for (int changes = 0; changes < 3; changes++) {
             var _ = world.outside().callLeader(ShardId.CONTROL, anyChange(), 1000);
             scheduler.runFor(scheduler.random().nextInt(3000));
-            Node paused = pick(living);
+            SimulatedNode paused = pick(living);
             paused.pause();
             scheduler.runFor(scheduler.random().nextInt(2000));
             paused.resume();
@@ -75,12 +75,13 @@ final class MembershipSchedule {
     }
 
     /** The new node's configuration disk may fail for a while, so that it can't save its first rosters. */
-    private void swapANode(Node sleeper) {
-        Node old = pick(living.stream()
+    private void swapANode(SimulatedNode sleeper) {
+        SimulatedNode old = pick(living.stream()
                 .filter(node -> !node.equals(sleeper) && isActive(node))
                 .toList());
         String address = "node" + (world.nodes().size() + 1) + ":1";
-        Node fresh = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add(address, "", null)));
+        SimulatedNode fresh =
+                world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add(address, "", null)));
         living.add(fresh);
         fresh.start();
         if (scheduler.chance(0.3)) {
@@ -96,15 +97,15 @@ final class MembershipSchedule {
     }
 
     /** Only while no voters are changing, and as many as leave each shard a majority once the sleeper is back. */
-    private void destroyAMinority(Node sleeper) {
+    private void destroyAMinority(SimulatedNode sleeper) {
         for (int tries = 0; tries < 4; tries++) {
-            Node doomed = pick(living);
+            SimulatedNode doomed = pick(living);
             living.remove(doomed);
             if (doomed.equals(sleeper) || !world.groups().stream().allMatch(group -> group.couldServeOn(living))) {
                 living.add(doomed);
             }
         }
-        world.nodes().stream().filter(node -> !living.contains(node)).forEach(Node::crash);
+        world.nodes().stream().filter(node -> !living.contains(node)).forEach(SimulatedNode::crash);
     }
 
     private RosterChange anyChange() {
@@ -120,13 +121,13 @@ final class MembershipSchedule {
                         () -> world.groups().stream()
                                 .map(Group::members)
                                 .flatMap(List::stream)
-                                .allMatch(Member::serving),
+                                .allMatch(SimulatedMember::serving),
                         Inspector.PATIENCE_MS),
                 Invariant.LIVE_AFTER_HEALING,
                 () -> "the cluster is not founded: " + world.groups());
     }
 
-    private boolean isActive(Node node) {
+    private boolean isActive(SimulatedNode node) {
         return world.roster().seat(node.id()).duty() == Roster.Duty.ACTIVE;
     }
 

@@ -4,8 +4,8 @@ import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -26,13 +26,13 @@ record MendAudit(Inspector inspector) {
     }
 
     /** The other replicas on the victim's node must be as sound as any. */
-    void runBeside(Member victim) {
-        run((node, shard) -> new Member(node, shard).equals(victim));
+    void runBeside(SimulatedMember victim) {
+        run((node, shard) -> new SimulatedMember(node, shard).equals(victim));
     }
 
-    private void run(BiPredicate<Node, ShardId> isPlanted) {
-        boolean isSound = inspector.world().nodes().stream().noneMatch(Node::hasMiscounted);
-        for (Node node : inspector.world().nodes()) {
+    private void run(BiPredicate<SimulatedNode, ShardId> isPlanted) {
+        boolean isSound = inspector.world().nodes().stream().noneMatch(SimulatedNode::hasMiscounted);
+        for (SimulatedNode node : inspector.world().nodes()) {
             if (node.running()) {
                 List<HostReport.Mended> mends = node.report().mends().stream()
                         .filter(mend -> !isPlanted.test(node, mend.shard()))

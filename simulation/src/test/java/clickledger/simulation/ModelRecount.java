@@ -28,7 +28,7 @@ import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting;
 import clickledger.core.sealing.Seal;
-import clickledger.simulation.world.Disk;
+import clickledger.simulation.world.ReplicaDisk;
 import clickledger.simulation.world.World;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.CountingModel.Change;
@@ -99,7 +99,7 @@ final class ModelRecount implements World.NodeService {
     }
 
     private Billed count(ArchiveManifest manifest, ShardId shard, int node, int period) {
-        Disk disk = world.group(shard).on(node).disk();
+        ReplicaDisk disk = world.group(shard).on(node).disk();
         var files = manifest.segments().stream()
                 .flatMap(segment -> segment.files().stream())
                 .toList();

@@ -7,8 +7,8 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -30,8 +30,8 @@ class MoveWithoutRoomTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final World world = Product.worldOfLists(scheduler, 4, NumberList::new);
     private final Inspector inspector = new Inspector(world);
-    private Node voter;
-    private Node fourth;
+    private SimulatedNode voter;
+    private SimulatedNode fourth;
 
     @BeforeEach
     void writeMoreThanTheLogKeeps() {
@@ -73,8 +73,8 @@ class MoveWithoutRoomTest {
     void itStillWaitsAfterAllNodesHaveRestarted() {
         runOutOfRoomAfter(new RosterChange.SetReplicas(4));
 
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
 
         assertItWaits();
     }
@@ -140,11 +140,11 @@ class MoveWithoutRoomTest {
         scheduler.runFor(3000);
     }
 
-    private static long bytesOn(Node node) {
+    private static long bytesOn(SimulatedNode node) {
         return filesOn(node).stream().mapToLong(node.dataDisk()::sizeBytes).sum();
     }
 
-    private static List<String> filesOn(Node node) {
+    private static List<String> filesOn(SimulatedNode node) {
         return node.dataDisk().paths(SHARD + "/files/.*");
     }
 

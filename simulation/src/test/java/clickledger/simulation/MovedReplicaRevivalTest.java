@@ -9,8 +9,8 @@ import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.members.RosterCopy;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -39,23 +39,23 @@ class MovedReplicaRevivalTest {
                         && world.groups().stream().allMatch(Group::isPlaced));
         scheduler.runFor(2000);
         Roster roster = world.roster();
-        Node survivor = world.node(2);
-        List<Node> lost = List.of(world.node(3), world.node(4));
-        for (Node node : lost) {
+        SimulatedNode survivor = world.node(2);
+        List<SimulatedNode> lost = List.of(world.node(3), world.node(4));
+        for (SimulatedNode node : lost) {
             node.mount(node.newDisk(), node.newDisk());
             RosterCopy.write(node.configDisk(), roster);
             FirstDisks.read(survivor.configDisk()).orElseThrow().write(node.configDisk());
         }
-        lost.forEach(Node::start);
+        lost.forEach(SimulatedNode::start);
         scheduler.runFor(5000);
         assertThat(world.groups()).allMatch(group -> group.leaders().isEmpty());
 
-        List<Node> consenting = List.of(survivor, world.node(1));
-        for (Node node : consenting) {
+        List<SimulatedNode> consenting = List.of(survivor, world.node(1));
+        for (SimulatedNode node : consenting) {
             node.dataDisk().replace("lost-disks-are-gone", new byte[0]);
         }
 
-        await(world, () -> survivor.ready() && lost.stream().allMatch(Node::ready));
+        await(world, () -> survivor.ready() && lost.stream().allMatch(SimulatedNode::ready));
         await(world, () -> world.groups().stream().allMatch(Group::isPlaced));
         inspector.ask(ShardId.click(0), new NumberList.Add(1, 100));
         // The inspector sends a request again if it gets no answer.

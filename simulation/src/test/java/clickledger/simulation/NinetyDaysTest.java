@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.io.Wire;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Disk;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.ReplicaDisk;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ class NinetyDaysTest {
     void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() {
         Schedule schedule = new Schedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
         World world = schedule.world();
-        Disk disk = world.group(ShardId.click(0)).members().getFirst().disk();
+        ReplicaDisk disk = world.group(ShardId.click(0)).members().getFirst().disk();
         List<Integer> checkpointBytes = new ArrayList<>();
 
         for (int day = 0; day < DAYS; day++) {
@@ -68,7 +68,7 @@ class NinetyDaysTest {
     }
 
     /** It damages each old day in turn. A start may look at a few, to see whether the cold disk is there. */
-    private static void assertAStartLeavesOldDaysToTheScrubber(Member member, World world) {
+    private static void assertAStartLeavesOldDaysToTheScrubber(SimulatedMember member, World world) {
         List<String> old = member.disk().files().listWorkingFiles("manifest-").subList(0, OLD_DAYS);
         List<String> seen = new ArrayList<>();
         for (String manifest : old.reversed()) {
@@ -79,7 +79,7 @@ class NinetyDaysTest {
         assertThat(seen).contains(old.getFirst()).hasSizeLessThanOrEqualTo(SAMPLED_DAYS);
     }
 
-    private static boolean isMendedByTheStart(String path, Member member, World world) {
+    private static boolean isMendedByTheStart(String path, SimulatedMember member, World world) {
         SimulatedDisk disk = member.node().dataDisk();
         byte[] sound = disk.peek(path).clone();
         member.node().crash();

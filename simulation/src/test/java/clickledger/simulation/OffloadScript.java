@@ -17,10 +17,10 @@ import clickledger.core.ledger.shard.LedgerLimits;
 import clickledger.core.offload.Offloaded;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Buckets;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedBuckets;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +38,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster that has two buckets, and a test in the place of its offloader's thread. */
-final class OffloadScript implements Buckets {
+final class OffloadScript implements SimulatedBuckets {
     private static final long DAY_MS = Duration.ofDays(1).toMillis();
     private static final int AGE_DAYS = 66;
 
@@ -78,7 +78,7 @@ final class OffloadScript implements Buckets {
     }
 
     @Override
-    public OffloadStores of(Node node) {
+    public OffloadStores of(SimulatedNode node) {
         return stores(() -> {}, UnaryOperator.identity());
     }
 
@@ -146,7 +146,7 @@ final class OffloadScript implements Buckets {
         Offloaded state = state();
         List<String> left = new ArrayList<>();
         for (Group group : world.groups()) {
-            for (Member member : group.members()) {
+            for (SimulatedMember member : group.members()) {
                 FileStore files = member.disk().files();
                 Map<Boolean, List<FileRef>> byCover = Stream.ofNullable(
                                 member.disk().checkpoint())

@@ -23,8 +23,8 @@ import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.testkit.KnownIssue;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -103,7 +103,7 @@ class OffloadSimulationTest {
         assertThat(script.disks.get("far").list("")).anyMatch(folder -> folder.startsWith("ledger-"));
 
         script.failingShare = 1;
-        Node emptied = script.world.node(1);
+        SimulatedNode emptied = script.world.node(1);
         emptied.crash();
         emptied.mount(emptied.newDisk(), emptied.configDisk());
         emptied.start();
@@ -138,7 +138,7 @@ class OffloadSimulationTest {
         restartAll();
 
         script.failingShare = 1;
-        Node emptied = script.world.node(1);
+        SimulatedNode emptied = script.world.node(1);
         emptied.crash();
         emptied.mount(emptied.newDisk(), emptied.configDisk());
         emptied.start();
@@ -223,8 +223,8 @@ class OffloadSimulationTest {
 
         script.disks.clear();
         List.of("one", "two").forEach(address -> script.disks.put(address, new SimulatedDisk(script.random.split())));
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
         script.schedule.faults().awaitRecovery();
         tryAFewTimes();
         assertThat(script.failures.getLast()).contains("change one URL at a time");
@@ -462,7 +462,7 @@ class OffloadSimulationTest {
         script.newOffloader().spotCheck();
         assertThat(script.state().stores()).hasSize(2);
 
-        for (Node node : script.world.nodes()) {
+        for (SimulatedNode node : script.world.nodes()) {
             for (Map.Entry<String, byte[]> file : sound.entrySet()) {
                 node.dataDisk().replace(file.getKey(), file.getValue());
             }
@@ -526,7 +526,7 @@ class OffloadSimulationTest {
     @Test
     void aFileThatOnlyAFormerVoterHasIsNotGivenUp() throws IOException {
         OffloadScript run = new OffloadScript(0, Setup.small(4, false, 40).in(Layout.oneSite(4)));
-        for (Node node : run.world.nodes()) {
+        for (SimulatedNode node : run.world.nodes()) {
             node.setLogKeep("8k");
             node.kill();
             node.start();
@@ -536,11 +536,12 @@ class OffloadSimulationTest {
         Group group = run.world.group(clicks);
         run.inspector.ask(clicks, new SaveCheckpoint());
         run.world.scheduler().runFor(5000);
-        List<Node> before = group.members().stream().map(Member::node).toList();
-        Node away = before.getFirst();
+        List<SimulatedNode> before =
+                group.members().stream().map(SimulatedMember::node).toList();
+        SimulatedNode away = before.getFirst();
         String path = away.dataDisk().paths(clicks + "/files/attempts-.*").getFirst();
         away.kill();
-        for (Node node : run.world.nodes()) {
+        for (SimulatedNode node : run.world.nodes()) {
             if (!before.contains(node)) {
                 node.expectDiskErrors();
                 node.dataDisk().hangAt(path);
@@ -548,7 +549,7 @@ class OffloadSimulationTest {
         }
         run.inspector.ask(ShardId.CONTROL, new RosterChange.Assign(away.id(), Roster.Duty.DRAINED));
         run.world.scheduler().runFor(90_000);
-        for (Node node : before.subList(1, 3)) {
+        for (SimulatedNode node : before.subList(1, 3)) {
             node.mount(node.newDisk(), node.configDisk());
             node.expectDiskErrors();
             node.dataDisk().hangAt(path);
@@ -558,7 +559,7 @@ class OffloadSimulationTest {
         run.world.nodes().forEach(node -> node.dataDisk().hangAt(null));
         assertThat(run.world.nodes())
                 .filteredOn(node -> node.dataDisk().exists(path))
-                .map(Node::id)
+                .map(SimulatedNode::id)
                 .containsExactly(away.id());
 
         Offloader offloader = run.newOffloader();
@@ -694,7 +695,7 @@ class OffloadSimulationTest {
         }
 
         OffloadScript restored = new OffloadScript(1, Setup.small(4, false, 40));
-        restored.world.nodes().forEach(Node::expectDamagedFiles);
+        restored.world.nodes().forEach(SimulatedNode::expectDamagedFiles);
         restore(new BackupFolder(disk), restored);
         restored.world.scheduler().runFor(60_000);
 
@@ -740,8 +741,8 @@ class OffloadSimulationTest {
                 .getFirst();
     }
 
-    static void lose(String path, List<Node> nodes) throws IOException {
-        for (Node node : nodes) {
+    static void lose(String path, List<SimulatedNode> nodes) throws IOException {
+        for (SimulatedNode node : nodes) {
             node.expectDamagedFiles();
             node.dataDisk().delete(path);
         }
@@ -759,11 +760,11 @@ class OffloadSimulationTest {
     }
 
     private void restartAll() {
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
         assertThat(script.world
                         .scheduler()
-                        .runUntil(() -> script.world.nodes().stream().allMatch(Node::ready), 60_000))
+                        .runUntil(() -> script.world.nodes().stream().allMatch(SimulatedNode::ready), 60_000))
                 .isTrue();
     }
 

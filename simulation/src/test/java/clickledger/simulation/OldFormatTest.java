@@ -7,8 +7,8 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.util.HashSet;
@@ -36,18 +36,18 @@ class OldFormatTest {
             }
         });
 
-        world.nodes().forEach(Node::crash);
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().forEach(SimulatedNode::start);
 
         scheduler.runFor(30_000);
-        assertThat(world.nodes()).noneMatch(Node::ready);
+        assertThat(world.nodes()).noneMatch(SimulatedNode::ready);
 
         earlier.clear();
-        world.nodes().subList(1, 3).forEach(Node::crash);
-        world.nodes().subList(1, 3).forEach(Node::start);
+        world.nodes().subList(1, 3).forEach(SimulatedNode::crash);
+        world.nodes().subList(1, 3).forEach(SimulatedNode::start);
         scheduler.runFor(30_000);
 
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             var report = world.outside().callNode(node.id(), new ReleaseReport.Read(), 1000);
             scheduler.runFor(1000);
             assertThat(report.join().clusterFormat()).isEqualTo(FormatVersion.OLDEST_WRITTEN);
@@ -67,8 +67,8 @@ class OldFormatTest {
         World world = ofFormat(1, 4);
         world.trustEveryDisk();
 
-        world.nodes().forEach(Node::crash);
-        world.nodes().subList(0, 3).forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::crash);
+        world.nodes().subList(0, 3).forEach(SimulatedNode::start);
         Inspector inspector = new Inspector(world);
         inspector.await(
                 ShardId.CONTROL,

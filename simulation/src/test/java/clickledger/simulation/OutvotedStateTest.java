@@ -9,7 +9,7 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,9 +35,9 @@ class OutvotedStateTest {
             real -> (context, checkpoint) ->
                     context.shard().equals(SHARD) ? open(real, context, checkpoint) : real.open(context, checkpoint));
     private final World world = schedule.world();
-    private final Node sound = world.node(1);
-    private final Node wrong = world.node(2);
-    private final Node needy = world.node(3);
+    private final SimulatedNode sound = world.node(1);
+    private final SimulatedNode wrong = world.node(2);
+    private final SimulatedNode needy = world.node(3);
 
     @Test
     void afterARestartItWaitsForASoundReplicaAndSoDoesOneThatNeedsACopy() {
@@ -133,14 +133,14 @@ class OutvotedStateTest {
         });
     }
 
-    private void restart(Node node) {
+    private void restart(SimulatedNode node) {
         node.noteWrongState();
         node.crash();
         start(node);
     }
 
     /** The word counts only where a power cut has left the node waiting for one. */
-    private void start(Node node) {
+    private void start(SimulatedNode node) {
         node.start();
         TrustingOperator operator = new TrustingOperator(world, any -> !any.running(), _ -> true);
         for (int seconds = 0; seconds < 20; seconds++) {
@@ -149,7 +149,7 @@ class OutvotedStateTest {
         }
     }
 
-    private static void assertHalted(Node node, String reason) {
+    private static void assertHalted(SimulatedNode node, String reason) {
         assertThat(node.report().halts()).singleElement().satisfies(halt -> {
             assertThat(halt.shard()).isEqualTo(SHARD);
             assertThat(halt.reason()).contains(reason);

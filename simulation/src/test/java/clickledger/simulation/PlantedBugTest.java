@@ -14,9 +14,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.replica.Replica;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Network;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNetwork;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.Violation;
 import clickledger.simulation.world.World;
 import java.util.EnumSet;
@@ -63,14 +63,14 @@ class PlantedBugTest {
         Scheduler scheduler = world.scheduler();
         schedule.sendThenSkip(8, 1000);
         scheduler.runFor(10_000);
-        Node deposed = world.group(world.spec().initialMap().ledgerShardOf(1))
+        SimulatedNode deposed = world.group(world.spec().initialMap().ledgerShardOf(1))
                 .leaders()
                 .getFirst()
                 .node();
 
         deposed.pause();
         world.network().isolate(deposed);
-        world.network().cut(Network.OUTSIDE, deposed.id());
+        world.network().cut(SimulatedNetwork.OUTSIDE, deposed.id());
         for (int second = 0; second < 30; second++) {
             schedule.sendThenSkip(1, 1000);
             schedule.readers().readCounts(1, 1);

@@ -8,16 +8,16 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,12 +35,12 @@ final class PutBackSchedule {
     private final Timekeeper time;
     private final Writers writers;
     private final Inspector inspector;
-    private final Node rebooted;
+    private final SimulatedNode rebooted;
 
     /** Each is a majority with the rebooted one. */
-    private final List<Node> witnesses;
+    private final List<SimulatedNode> witnesses;
 
-    private final List<Node> behind;
+    private final List<SimulatedNode> behind;
     private int clicks;
 
     PutBackSchedule(long seed, int nodes) {
@@ -63,13 +63,13 @@ final class PutBackSchedule {
         inspector = new Inspector(world);
 
         // Six seeds give three nodes their parts in every order.
-        List<Node> cast =
+        List<SimulatedNode> cast =
                 new ArrayList<>(seed % 2 == 0 ? world.nodes() : world.nodes().reversed());
         Collections.rotate(cast, (int) (seed % nodes));
         rebooted = cast.removeFirst();
         witnesses = cast.subList(0, nodes / 2);
         behind = cast.subList(nodes / 2, cast.size());
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         write();
     }
 
@@ -80,7 +80,8 @@ final class PutBackSchedule {
         Runnable putBack = takeImage();
         Seal first = seal(day);
         write();
-        writers.sendVerdicts(List.of(new Verdict("v", "c" + (clicks - 1), Verdict.Action.VOID, null, null, "t")));
+        writers.sendVerdicts(
+                List.of(new FraudVerdict("v", "c" + (clicks - 1), FraudVerdict.Action.VOID, null, null, "t")));
         await(writers::allAnswered);
         inspector.ask(ShardId.CONTROL, new TokenRequests.Revoke("edge", "test", "admin's"));
         int added = world.enlist(() -> inspector.ask(ShardId.CONTROL, new RosterChange.Add("new:1", "", null)))
@@ -92,7 +93,7 @@ final class PutBackSchedule {
         demandRefusal();
         witnesses.getFirst().start();
         scheduler.runFor(scheduler.random().nextInt(5000));
-        witnesses.forEach(Node::start);
+        witnesses.forEach(SimulatedNode::start);
         await(writers::allAnswered);
 
         assertThat(seal(day)).isEqualTo(first);
@@ -110,7 +111,7 @@ final class PutBackSchedule {
         write();
         putBack.run();
         demandRefusal();
-        world.nodes().stream().filter(Node::isInDoubt).forEach(Node::trust);
+        world.nodes().stream().filter(SimulatedNode::isInDoubt).forEach(SimulatedNode::trust);
         write();
     }
 
@@ -155,7 +156,7 @@ final class PutBackSchedule {
     /** The same at once and with no word. A leader could prove it on the second host, where those behind can't reach it. */
     void undoAMoveThatOnlyTheWitnessesSaw() {
         Group group = world.group(ShardId.click(0));
-        Member leader = group.on(witnesses.getFirst().id());
+        SimulatedMember leader = group.on(witnesses.getFirst().id());
         if (!leader.believesItLeads()) {
             group.passLeadTo(leader);
             await(leader::believesItLeads);
@@ -164,7 +165,7 @@ final class PutBackSchedule {
         Runnable moveBack = rebooted.moveToAnotherHost();
         SimulatedDisk oldData = rebooted.dataDisk().copy();
         SimulatedDisk oldConfig = rebooted.configDisk().copy();
-        for (Node far : behind) {
+        for (SimulatedNode far : behind) {
             world.network().cut(rebooted.id(), far.id());
             world.network().cut(far.id(), rebooted.id());
         }
@@ -176,14 +177,14 @@ final class PutBackSchedule {
 
         assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
                 .isTrue();
-        witnesses.forEach(Node::crash);
+        witnesses.forEach(SimulatedNode::crash);
         world.network().heal();
         rebooted.expectDamage();
         moveBack.run();
         rebooted.start();
         send();
         scheduler.runFor(10_000);
-        witnesses.forEach(Node::start);
+        witnesses.forEach(SimulatedNode::start);
         demandService();
     }
 
@@ -203,7 +204,7 @@ final class PutBackSchedule {
         SimulatedDisk oldConfig = rebooted.configDisk().copy();
         rebooted.start();
         await(rebooted::ready);
-        for (Node far : behind) {
+        for (SimulatedNode far : behind) {
             far.mount(far.newDisk(), far.newDisk());
             world.network().cut(rebooted.id(), far.id());
             world.network().cut(far.id(), rebooted.id());
@@ -211,7 +212,7 @@ final class PutBackSchedule {
             awaitUnderAWitness(
                     () -> far.ready() && world.groups().stream().allMatch(group -> group.countsOnlyOnPresent(far)));
         }
-        behind.forEach(Node::kill);
+        behind.forEach(SimulatedNode::kill);
         if (!keepPassedMarks) {
             behind.forEach(PutBackSchedule::forgetPeers);
         }
@@ -219,19 +220,19 @@ final class PutBackSchedule {
 
         assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
                 .isTrue();
-        witnesses.forEach(Node::kill);
+        witnesses.forEach(SimulatedNode::kill);
         world.network().heal();
         rebooted.expectDamage();
         moveBack.run();
         rebooted.start();
-        behind.forEach(Node::start);
+        behind.forEach(SimulatedNode::start);
         assertThat(scheduler.runUntil(() -> world.groups().stream().anyMatch(Group::hasElected), 10_000))
                 .as("an election with the disk that was left behind")
                 .isFalse();
         demandRefusalUntilTheWitnessesReturn();
     }
 
-    private static void forgetPeers(Node node) {
+    private static void forgetPeers(SimulatedNode node) {
         try {
             SimulatedDisk config = node.configDisk().copy();
             assertThat(config.exists(MarkFile.PEERS)).isTrue();
@@ -244,8 +245,8 @@ final class PutBackSchedule {
 
     /** One of those behind knows of the move, but not what was confirmed after it. Only the other reaches both it and the first host. */
     void undoAMoveBehindAGoBetween() {
-        Node unaware = behind.getFirst();
-        Node aware = behind.getLast();
+        SimulatedNode unaware = behind.getFirst();
+        SimulatedNode aware = behind.getLast();
         world.network().isolate(unaware);
         Runnable moveBack = rebooted.moveToAnotherHost();
         SimulatedDisk oldData = rebooted.dataDisk().copy();
@@ -257,7 +258,7 @@ final class PutBackSchedule {
 
         assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
                 .isTrue();
-        witnesses.forEach(Node::kill);
+        witnesses.forEach(SimulatedNode::kill);
         world.network().heal();
         world.network().cut(rebooted.id(), aware.id());
         world.network().cut(aware.id(), rebooted.id());
@@ -281,7 +282,7 @@ final class PutBackSchedule {
         putBack.run();
         demandRefusal();
         word.run();
-        behind.forEach(Node::trust);
+        behind.forEach(SimulatedNode::trust);
         demandRefusalUntilTheWitnessesReturn();
     }
 
@@ -291,14 +292,14 @@ final class PutBackSchedule {
     }
 
     void killAllAndStartABareMajority() {
-        world.nodes().forEach(Node::kill);
+        world.nodes().forEach(SimulatedNode::kill);
         rebooted.start();
-        behind.forEach(Node::start);
+        behind.forEach(SimulatedNode::start);
         demandService();
     }
 
     void rebootInABareMajority() {
-        witnesses.forEach(Node::crash);
+        witnesses.forEach(SimulatedNode::crash);
         for (int reboots = 0; reboots < 2; reboots++) {
             rebooted.cutPower();
             rebooted.start();
@@ -328,14 +329,14 @@ final class PutBackSchedule {
         rebooted.mount(rebooted.newDisk(), rebooted.newDisk());
         rebooted.start();
         demandRefusal();
-        witnesses.forEach(Node::trust);
-        behind.forEach(Node::trust);
+        witnesses.forEach(SimulatedNode::trust);
+        behind.forEach(SimulatedNode::trust);
         demandService();
     }
 
     void electWithAFastClock() {
         Group group = world.group(ShardId.ledger(0));
-        Node fast = world.node(group.leaders().getFirst().node().id() % 3 + 1);
+        SimulatedNode fast = world.node(group.leaders().getFirst().node().id() % 3 + 1);
         fast.skewClock(365 * 24 * HOUR_MS);
         scheduler.runFor(1000);
         group.passLeadTo(group.on(fast.id()));
@@ -348,7 +349,7 @@ final class PutBackSchedule {
     private void cutAllPower() {
         send();
         scheduler.runFor(scheduler.random().nextInt(20));
-        world.nodes().forEach(Node::cutPower);
+        world.nodes().forEach(SimulatedNode::cutPower);
         world.nodes().stream()
                 .filter(node -> !node.equals(rebooted))
                 .forEach(node -> scheduler.after(scheduler.random().nextInt(600), node::start));
@@ -362,12 +363,12 @@ final class PutBackSchedule {
         return () -> {
             assertThat(rebooted.promises().putBackMachine(oldData, oldConfig, false))
                     .isTrue();
-            witnesses.forEach(Node::crash);
-            behind.stream().filter(_ -> scheduler.chance(0.5)).forEach(Node::crash);
+            witnesses.forEach(SimulatedNode::crash);
+            behind.stream().filter(_ -> scheduler.chance(0.5)).forEach(SimulatedNode::crash);
             world.network().heal();
             rebooted.expectDamage();
             rebooted.start();
-            behind.forEach(Node::start);
+            behind.forEach(SimulatedNode::start);
         };
     }
 
@@ -395,7 +396,7 @@ final class PutBackSchedule {
 
     private void demandRefusalUntilTheWitnessesReturn() {
         demandRefusal();
-        witnesses.forEach(Node::start);
+        witnesses.forEach(SimulatedNode::start);
         demandService();
     }
 

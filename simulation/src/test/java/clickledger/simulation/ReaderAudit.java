@@ -11,10 +11,10 @@ import clickledger.core.explain.Search;
 import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.testkit.CountingModel.Change;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +34,7 @@ record ReaderAudit(Inspector inspector, Truth truth) {
     }
 
     /** The list of raw clicks, and each click's story and explanation, with this member as the leader. */
-    void checkClicks(Member leader) {
+    void checkClicks(SimulatedMember leader) {
         Map<Long, ItemStatus> listed = new TreeMap<>();
         for (long from = 0; from < truth.rows().size(); ) {
             Search.Attempts page = inspector.askAsLeader(
@@ -72,9 +72,9 @@ record ReaderAudit(Inspector inspector, Truth truth) {
         List<Attempt> matching = FraudRulesTest.matching(rule.terms(), truth.rows());
         Set<String> standing = new HashSet<>();
         for (Truth.Judged row : truth.rows()) {
-            if (row.item() instanceof Verdict verdict && verdict.author().equals(rule.author())) {
+            if (row.item() instanceof FraudVerdict verdict && verdict.author().equals(rule.author())) {
                 String key = verdict.verdictId() + " " + verdict.clickId();
-                if (verdict.action() == Verdict.Action.RETRACT) {
+                if (verdict.action() == FraudVerdict.Action.RETRACT) {
                     standing.remove(key);
                 } else if (row.status() != ItemStatus.RETRACTED) {
                     standing.add(key);

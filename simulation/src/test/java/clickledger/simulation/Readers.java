@@ -18,9 +18,9 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.ListPeriods;
 import clickledger.core.sealing.PeriodStatus;
 import clickledger.core.sealing.Seal;
-import clickledger.simulation.world.Dice;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,8 +55,8 @@ final class Readers {
 
     private final World world;
     private final Scheduler scheduler;
-    private final Dice dice;
-    private final Dice gateways;
+    private final PartDice dice;
+    private final PartDice gateways;
     private final Timekeeper time;
     private final Map<ShardId, Long> watermarks = new HashMap<>();
     private final Map<List<Long>, Long> revisions = new HashMap<>();
@@ -89,7 +89,7 @@ final class Readers {
         var _ = readCountsThrough(gateways.pick(world.nodes()), advertiserId, adId);
     }
 
-    CompletableFuture<Counts> readCountsThrough(Node gateway, long advertiserId, long adId) {
+    CompletableFuture<Counts> readCountsThrough(SimulatedNode gateway, long advertiserId, long adId) {
         ShardId shard = world.spec().initialMap().ledgerShardOf(advertiserId);
         return readCounts(
                 advertiserId,

@@ -9,14 +9,14 @@ import clickledger.core.clicks.ReadClickStatus;
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.server.admin.health.StatusProblems;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ class RecentDaysFirstTest {
     void itCopiesAsMuchBeforeItServesAtTenTimesTheAge() {
         List<Long> copied = Runs.all(List.of(5, 50), days -> days + " days", days -> {
             Story story = new Story(1, 3, days);
-            Node node = story.emptyDisk(3);
+            SimulatedNode node = story.emptyDisk(3);
             story.await(() -> story.replica(node).serving());
             long files = story.replica(node).disk().files().list().stream()
                     .filter(name -> name.startsWith("attempts-") || name.endsWith(".locator"))
@@ -62,7 +62,7 @@ class RecentDaysFirstTest {
     @Test
     void theStatusCountsTheCopiesAndTheLeadStaysAway() {
         Story story = new Story(1, 3, DAYS);
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         story.await(node::ready);
         story.world.group(CLICKS).passLeadTo(story.replica(node));
         story.scheduler.runFor(30_000);
@@ -78,7 +78,7 @@ class RecentDaysFirstTest {
     void theLeadDoesNotComeHomeBeforeTheOldFiles() {
         Story story = new Story(1, 3, DAYS);
         story.scheduler.runFor(30_000);
-        Node home = story.world.group(CLICKS).leaders().getFirst().node();
+        SimulatedNode home = story.world.group(CLICKS).leaders().getFirst().node();
         story.emptyDisk(home.id());
         story.await(home::ready);
 
@@ -95,7 +95,7 @@ class RecentDaysFirstTest {
         story.writers.sendVerdicts(List.of(story.voidOf(0)));
         story.await(story.writers::allAnswered);
         story.pass(DAYS);
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         story.await(node::ready);
 
         assertThat(story.replica(node).disk().isWhole()).isFalse();
@@ -105,7 +105,7 @@ class RecentDaysFirstTest {
     @Test
     void aRestartDoesNotWaitForThemEither() {
         Story story = new Story(1, 3, DAYS);
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         story.await(node::ready);
         node.cutPower();
         node.start();
@@ -119,7 +119,7 @@ class RecentDaysFirstTest {
     @Test
     void untilAnUpgradeIsFinishedItCopiesAllFirst() {
         Story story = new Story(1, 3, DAYS, FormatVersion.OLDEST_WRITTEN);
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         story.await(() -> story.replica(node).serving());
 
         assertThat(story.replica(node).disk().isWhole()).isTrue();
@@ -129,7 +129,7 @@ class RecentDaysFirstTest {
     void whileTheOnlyCopyIsAwayClicksFlowAndOldVoidsWait() {
         Story story = new Story(1, 3, DAYS);
         for (int id : List.of(2, 3)) {
-            Node node = story.emptyDisk(id);
+            SimulatedNode node = story.emptyDisk(id);
             story.await(node::ready);
         }
         story.world.node(1).kill();
@@ -153,7 +153,7 @@ class RecentDaysFirstTest {
     @Test
     void aLeaderFetchesWhatAnOldVoidNeedsAheadOfTheRest() {
         Story story = new Story(1, 3, 20);
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         node.setCopyRate("1k");
         node.kill();
         node.start();
@@ -172,10 +172,10 @@ class RecentDaysFirstTest {
     @Test
     void aDrainedReplicaStaysUntilItsSuccessorHasThemEvenThroughARestart() {
         Story story = new Story(1, 4, DAYS);
-        Node leaving = story.voters().getFirst();
-        Node coming = story.drain(leaving);
+        SimulatedNode leaving = story.voters().getFirst();
+        SimulatedNode coming = story.drain(leaving);
         story.await(() -> story.replica(coming).serving());
-        for (Node restarted : List.of(leaving, coming)) {
+        for (SimulatedNode restarted : List.of(leaving, coming)) {
             restarted.kill();
             story.scheduler.runFor(10_000);
             restarted.start();
@@ -192,17 +192,17 @@ class RecentDaysFirstTest {
     @Test
     void aVoterThatWasDroppedWhileAwayKeepsTheLastCopyAndGivesIt() {
         Story story = new Story(1, 4, DAYS);
-        List<Node> before = story.voters();
-        Node away = before.getFirst();
+        List<SimulatedNode> before = story.voters();
+        SimulatedNode away = before.getFirst();
         away.kill();
-        Node coming = story.drain(away);
+        SimulatedNode coming = story.drain(away);
         // Its other replicas need the room to come.
         story.letOldFilesCome();
         coming.expectDiskErrors();
         coming.dataDisk().hangAt(CLICKS + "/files/ids-0000000000.locator");
         story.await(() ->
                 story.leadersVoters().size() == 3 && !story.leadersVoters().contains(away));
-        for (Node next : before.subList(1, 3)) {
+        for (SimulatedNode next : before.subList(1, 3)) {
             story.emptyDisk(next.id());
             story.await(next::ready);
         }
@@ -226,11 +226,11 @@ class RecentDaysFirstTest {
                 .files()
                 .listWorkingFiles("attempts-")
                 .getFirst();
-        for (Node node : story.world.nodes()) {
+        for (SimulatedNode node : story.world.nodes()) {
             node.expectDamagedFiles();
             node.dataDisk().flipBit(CLICKS + "/files/" + name);
         }
-        Node node = story.emptyDisk(3);
+        SimulatedNode node = story.emptyDisk(3);
         story.letOldFilesCome();
 
         story.await(() -> node.ready() && !story.replica(node).disk().lacksOldFiles());
@@ -294,7 +294,7 @@ class RecentDaysFirstTest {
 
     private static void letOldFilesTrickle(World world, AtomicBoolean isHealed, boolean holds) {
         boolean isLast = isHealed.get();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             if (node.dataDisk().freeBytes() > 0) {
                 node.dataDisk().setFull(false);
                 if (holds && !isLast) {
@@ -310,8 +310,8 @@ class RecentDaysFirstTest {
     /** Gives the number of steps. */
     private static int loseAt(int step, Loss loss) {
         Story story = new Story(step % 7, loss == Loss.ANOTHER_LOSES_ITS_DISK ? 5 : 3, 6);
-        Node node = story.emptyDisk(3);
-        Node other = story.world.node(1 + step % 2);
+        SimulatedNode node = story.emptyDisk(3);
+        SimulatedNode other = story.world.node(1 + step % 2);
         AtomicInteger steps = new AtomicInteger();
         node.crashWhen(taken -> {
             boolean isDue = taken.matches("click-0 wrote .*|disk: .* click-0/(checkpoint|lacks-old-files)")
@@ -325,7 +325,7 @@ class RecentDaysFirstTest {
                         case ANOTHER_LOSES_ITS_DISK -> story.emptyDisk(other.id());
                     }
                 });
-                story.scheduler.after(5000, () -> story.world.nodes().forEach(Node::start));
+                story.scheduler.after(5000, () -> story.world.nodes().forEach(SimulatedNode::start));
             }
             return isDue && loss == Loss.IT_LOSES_POWER;
         });
@@ -386,7 +386,7 @@ class RecentDaysFirstTest {
         }
 
         static void trimLogsEarly(World world) {
-            for (Node node : world.nodes()) {
+            for (SimulatedNode node : world.nodes()) {
                 node.setLogKeep("8k");
                 node.kill();
                 node.start();
@@ -399,9 +399,10 @@ class RecentDaysFirstTest {
             return click;
         }
 
-        Verdict voidOf(int day) {
+        FraudVerdict voidOf(int day) {
             Attempt click = firstClicks.get(day);
-            return new Verdict("void " + day, click.clickId(), Verdict.Action.VOID, null, click.eventTimeMs(), "ann");
+            return new FraudVerdict(
+                    "void " + day, click.clickId(), FraudVerdict.Action.VOID, null, click.eventTimeMs(), "ann");
         }
 
         /** Two voids, and a backfill of a click that is stored. */
@@ -416,8 +417,8 @@ class RecentDaysFirstTest {
             return inspector.ask(CLICKS, new ReadClickStatus()).counters().voided();
         }
 
-        Node emptyDisk(int id) {
-            Node node = world.node(id);
+        SimulatedNode emptyDisk(int id) {
+            SimulatedNode node = world.node(id);
             node.mount(node.newDisk(), node.configDisk());
             holdOldFilesBack(node);
             node.start();
@@ -425,9 +426,9 @@ class RecentDaysFirstTest {
         }
 
         /** Gives the node that takes its click replica. */
-        Node drain(Node leaving) {
-            List<Node> voters = voters();
-            Node coming = world.nodes().stream()
+        SimulatedNode drain(SimulatedNode leaving) {
+            List<SimulatedNode> voters = voters();
+            SimulatedNode coming = world.nodes().stream()
                     .filter(node -> !voters.contains(node))
                     .findAny()
                     .orElseThrow();
@@ -436,7 +437,7 @@ class RecentDaysFirstTest {
             return coming;
         }
 
-        private void holdOldFilesBack(Node node) {
+        private void holdOldFilesBack(SimulatedNode node) {
             node.crashWhen(step -> {
                 if (step.endsWith(CLICKS + "/lacks-old-files")) {
                     node.dataDisk().setFreeBytes(NO_ROOM_TO_SPARE);
@@ -446,19 +447,19 @@ class RecentDaysFirstTest {
         }
 
         void letOldFilesCome() {
-            for (Node node : world.nodes()) {
+            for (SimulatedNode node : world.nodes()) {
                 node.crashWhen(null);
                 node.dataDisk().setFull(false);
             }
         }
 
-        List<Node> voters() {
+        List<SimulatedNode> voters() {
             await(() -> !world.group(CLICKS).leaders().isEmpty());
             return leadersVoters();
         }
 
         /** None without a leader. */
-        List<Node> leadersVoters() {
+        List<SimulatedNode> leadersVoters() {
             return world.group(CLICKS).leaders().stream()
                     .limit(1)
                     .flatMap(leader -> leader.report().orElseThrow().voters().stream())
@@ -466,7 +467,7 @@ class RecentDaysFirstTest {
                     .toList();
         }
 
-        Member replica(Node node) {
+        SimulatedMember replica(SimulatedNode node) {
             return world.group(CLICKS).on(node.id());
         }
 

@@ -6,9 +6,9 @@ import clickledger.cluster.host.NumberList;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ class RecoveryTest {
 
     @Test
     void allNodesKeepTheirCheckpointsWhileNothingCanBeRead() {
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             node.expectDamage();
             node.dataDisk().paths(".*").forEach(node.dataDisk()::makeUnreadable);
@@ -51,7 +51,7 @@ class RecoveryTest {
     /** The others have other bytes, of the same size, in that file and in the part that names it. */
     @Test
     void aFileThatOnlyItsOwnPartNamesIsMendedByCopyingACheckpoint() {
-        Member member = world.group(SHARD).on(2);
+        SimulatedMember member = world.group(SHARD).on(2);
         member.node().expectDamage();
         member.node().dataDisk().flipBit(SHARD + "/files/numbers-1");
 
@@ -63,7 +63,7 @@ class RecoveryTest {
 
     @Test
     void aStalledLeaderGivesWayThoughAFollowerWaitsForEntriesFromItsDisk() {
-        Node leader = world.group(SHARD).leaders().getFirst().node();
+        SimulatedNode leader = world.group(SHARD).leaders().getFirst().node();
         world.network().isolate(world.node(leader.id() % 3 + 1));
         scheduler.runFor(1000);
         add(1);
@@ -79,7 +79,7 @@ class RecoveryTest {
     void aRemovedReplicaIsDeletedThoughItsDiskFailsAtFirst() {
         Scheduler ownScheduler = new Scheduler(1);
         World four = Product.worldOfLists(ownScheduler, 4, NumberList::new);
-        Node drained = four.node(1);
+        SimulatedNode drained = four.node(1);
         drained.expectDiskErrors();
         drained.crashWhen(step -> {
             if (step.contains("disk: deletes") && step.contains(SHARD + "/log/")) {
@@ -98,8 +98,8 @@ class RecoveryTest {
 
     @Test
     void replicasThatAllBeganACopyGoBackToTheirOwnFiles() throws IOException {
-        world.nodes().forEach(Node::crash);
-        for (Node node : world.nodes()) {
+        world.nodes().forEach(SimulatedNode::crash);
+        for (SimulatedNode node : world.nodes()) {
             node.expectDamage();
             node.start();
             node.dataDisk().replace(SHARD + "/copying", new byte[] {1});
@@ -113,8 +113,8 @@ class RecoveryTest {
 
     @Test
     void aNewcomerThatGaveWayToItsOldLogComesBackWhenItsVoteIsNeeded() {
-        Node leader = world.group(SHARD).leaders().getFirst().node();
-        Node renewed = world.node(leader.id() % 3 + 1);
+        SimulatedNode leader = world.group(SHARD).leaders().getFirst().node();
+        SimulatedNode renewed = world.node(leader.id() % 3 + 1);
         renewed.crash();
         renewed.expectDamage();
         renewed.dataDisk().paths(SHARD + "/log/.*").forEach(renewed.dataDisk()::makeUnreadable);

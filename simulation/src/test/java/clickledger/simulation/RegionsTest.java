@@ -9,9 +9,9 @@ import clickledger.core.model.ClusterSpec;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Layout;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,9 +60,9 @@ class RegionsTest {
         forSeeds(Layout.regions(zones, replicas), world -> {
             assertRests(world, "ab");
             for (String lost : List.of("a", "b", "c")) {
-                nodesOf(world, lost).forEach(Node::kill);
+                nodesOf(world, lost).forEach(SimulatedNode::kill);
                 assertRests(world, "ab".replace(lost, ""));
-                nodesOf(world, lost).forEach(Node::start);
+                nodesOf(world, lost).forEach(SimulatedNode::start);
                 assertRests(world, "ab");
             }
         });
@@ -118,7 +118,7 @@ class RegionsTest {
     void aNodeThatReturnsCopiesTheArchiveFromItsOwnRegion(boolean isEmpty) {
         Schedule schedule = busySchedule(0, Layout.regions("cbbaa", 5));
         World world = schedule.world();
-        Node node = world.node(5);
+        SimulatedNode node = world.node(5);
         node.kill();
         if (isEmpty) {
             node.mount(node.newDisk(), node.configDisk());
@@ -147,7 +147,7 @@ class RegionsTest {
             world.scheduler().runFor(60_000);
             assertWays(world, Map.of("aa", 10, "ab", 20, "ba", 20, "bb", 10, "ca", 70, "cb", 80));
 
-            for (Node one : nodesOf(world, "a")) {
+            for (SimulatedNode one : nodesOf(world, "a")) {
                 nodesOf(world, "b").forEach(other -> world.network().cutLink(one.id(), other.id()));
             }
             assertNoLeadMoves(world, 3000);
@@ -163,7 +163,7 @@ class RegionsTest {
         World world = schedule.world();
         Group group = world.group(ShardId.click(1));
         int leader = group.leaders().getFirst().node().id();
-        Member late = group.members().stream()
+        SimulatedMember late = group.members().stream()
                 .filter(member ->
                         member.duty() == Duty.COMPUTING && member.node().id() != leader)
                 .findFirst()
@@ -255,7 +255,7 @@ class RegionsTest {
         return schedule;
     }
 
-    private static void assertGoesOnWithout(Schedule schedule, List<Node> lost) {
+    private static void assertGoesOnWithout(Schedule schedule, List<SimulatedNode> lost) {
         World world = schedule.world();
         Scheduler scheduler = world.scheduler();
         long lostMs = scheduler.nowMs();
@@ -304,7 +304,7 @@ class RegionsTest {
                     .toList();
             int most = Collections.frequency(ofKind, leads.get(group.shard()));
             // With a region away, a shard may have no replica on the node that leads least.
-            boolean isWhole = world.nodes().stream().allMatch(Node::running);
+            boolean isWhole = world.nodes().stream().allMatch(SimulatedNode::running);
             assertThat(nodesOf(world, zones))
                     .as("%s", leads)
                     .filteredOn(node -> isWhole || group.on(node.id()).serving())
@@ -327,7 +327,7 @@ class RegionsTest {
                         Group::shard, group -> group.leaders().getFirst().node().id()));
     }
 
-    static List<Node> nodesOf(World world, String zones) {
+    static List<SimulatedNode> nodesOf(World world, String zones) {
         return world.nodes().stream()
                 .filter(node -> zones.contains(world.layout().zoneOf(node.id())))
                 .toList();

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class RelistedFileTest {
     private final Schedule schedule = new Schedule(0, Setup.small(4, false, 1000), UnaryOperator.identity());
     private final World world = schedule.world();
     private final Scheduler scheduler = world.scheduler();
-    private final Member member = world.group(SHARD).members().getFirst();
+    private final SimulatedMember member = world.group(SHARD).members().getFirst();
     private boolean seemedHealthy;
 
     @Test
@@ -34,13 +34,13 @@ class RelistedFileTest {
                 .skip(1)
                 .findFirst()
                 .orElseThrow();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.crash();
             node.expectDamagedFiles();
             node.dataDisk().takeTargetAway(SHARD + "/files/" + lost.name());
             node.setScrubsSlowly(true);
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
         scheduler.runFor(5000);
         watchStatus();
 

@@ -3,10 +3,10 @@ package clickledger.simulation;
 import static clickledger.core.replica.ShardId.CONTROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.credits.CreditTampering;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.ledger.CreditSum;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The control shard's leader takes known credits for new ones. */
 class RepeatedCreditTest {
-    private List<Credit> repeated = List.of();
+    private List<GivenCredit> repeated = List.of();
     private final HandOverScript script = new HandOverScript(this::repeating);
     private final int first = script.world.spec().firstPeriod();
 
@@ -30,7 +30,7 @@ class RepeatedCreditTest {
     @ParameterizedTest
     @CsvSource({"1, 0", "1, 1", "250, 0"})
     void eachIsBilledOnceAndTheDaysSeal(int count, int daysLater) {
-        List<Credit> credits =
+        List<GivenCredit> credits =
                 IntStream.range(0, count).mapToObj(n -> credit("c" + n, 1000)).toList();
         enter(credits);
         if (daysLater > 0) {
@@ -68,7 +68,7 @@ class RepeatedCreditTest {
         return seal.creditSum();
     }
 
-    private void enter(List<Credit> credits) {
+    private void enter(List<GivenCredit> credits) {
         script.inspector.ask(CONTROL, CreditRequests.Store.of("alice", credits, false));
     }
 
@@ -93,8 +93,9 @@ class RepeatedCreditTest {
                 checkpoint);
     }
 
-    private static Credit credit(String id, long micros) {
-        return new Credit(id, 7, micros, Credit.Kind.GOODWILL, "x".repeat(1024), "y".repeat(1024), null, null);
+    private static GivenCredit credit(String id, long micros) {
+        return new GivenCredit(
+                id, 7, micros, GivenCredit.Kind.GOODWILL, "x".repeat(1024), "y".repeat(1024), null, null);
     }
 
     private static BigInteger micros(long amount) {

@@ -11,8 +11,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Replica;
@@ -23,8 +23,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.Shards;
 import clickledger.core.replica.Ticketed;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import java.time.ZoneOffset;
@@ -95,7 +95,7 @@ class RepeatedWriteTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void theSuccessorOfALeaderThatHangsKnowsWhatItStored(long seed) {
         start(seed);
-        Member first = leader();
+        SimulatedMember first = leader();
         List<Integer> others = IntStream.rangeClosed(1, 3)
                 .filter(node -> node != first.node().id())
                 .boxed()
@@ -158,8 +158,8 @@ class RepeatedWriteTest {
 
     private StoreVerdicts newVoid() {
         String clickId = "c" + voids++;
-        return new StoreVerdicts(
-                List.of(new Verdict("v", clickId, Verdict.Action.VOID, null, START_MS, "analyst", null, null, 2)));
+        return new StoreVerdicts(List.of(
+                new FraudVerdict("v", clickId, FraudVerdict.Action.VOID, null, START_MS, "analyst", null, null, 2)));
     }
 
     private void assertEachWasAcceptedAndStoredOnce() {
@@ -183,7 +183,7 @@ class RepeatedWriteTest {
                 .isEqualTo(clicks + voids);
     }
 
-    private Member leader() {
+    private SimulatedMember leader() {
         scheduler.runUntil(() -> world.group(SHARD).leaders().size() == 1, 10_000);
         return world.group(SHARD).leaders().getFirst();
     }

@@ -10,11 +10,11 @@ import clickledger.core.clicks.resend.RescuedAttempts;
 import clickledger.core.clicks.resend.RescuedVerdicts;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -32,7 +32,7 @@ class RescuedFolderTest {
     private final World world =
             new World(scheduler, Setup.oneShardOfEachKind(), 3, Product.compared(Product.replicas()));
     private final SetAsideOperator operator = new SetAsideOperator(world);
-    private final Node node = world.node(1);
+    private final SimulatedNode node = world.node(1);
     private final long nowMs = world.spec().createdAtMs();
     private int files;
 
@@ -133,7 +133,7 @@ class RescuedFolderTest {
     }
 
     private void leaveVoid(String id, String author) throws IOException {
-        Verdict verdict = new Verdict("v", id, Verdict.Action.VOID, null, nowMs, author);
+        FraudVerdict verdict = new FraudVerdict("v", id, FraudVerdict.Action.VOID, null, nowMs, author);
         leave(new RescuedVerdicts(List.of(new RescuedVerdicts.Row(verdict, nowMs)), true), true);
     }
 

@@ -9,7 +9,7 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,7 @@ class ReturningNodeTest {
     private CompletableFuture<Object> background = CompletableFuture.completedFuture("runs");
     private Schedule schedule;
     private World world;
-    private Node home;
+    private SimulatedNode home;
 
     @Test
     void aLedgerThatHasAppliedAllButIsBehindWithItsViewsGetsNoLead() {
@@ -92,7 +92,7 @@ class ReturningNodeTest {
         world.scheduler().runFor(seconds * 1000L);
     }
 
-    private static List<ShardId> leadsOf(Node node) {
+    private static List<ShardId> leadsOf(SimulatedNode node) {
         return node.reports().stream()
                 .filter(report -> report.leading() && !report.shard().equals(ShardId.CONTROL))
                 .map(ReplicaReport::shard)

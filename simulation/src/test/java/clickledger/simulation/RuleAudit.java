@@ -8,7 +8,7 @@ import clickledger.core.ledger.Amounts;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import java.util.List;
 
 /** A rule for all clicks would find exactly those of the model, whichever replica searches. */
@@ -19,7 +19,7 @@ record RuleAudit(Inspector inspector) {
         Amounts owed = Truth.sum(
                 truths.stream().flatMap(truth -> truth.changes().stream()).toList());
         for (ShardId shard : inspector.world().shardMap().clickShards()) {
-            for (Member member : inspector.world().group(shard).members()) {
+            for (SimulatedMember member : inspector.world().group(shard).members()) {
                 inspector.askAsLeader(member, new HoldBatches(0));
                 Amounts found = inspector
                         .ask(ShardId.CONTROL, new RuleRequests.Preview(new RuleTerms(all, null, null, null)))

@@ -39,7 +39,7 @@ class SampleTest {
                 sample("tokens", seed -> new TokensTest.Run(seed).run()),
                 sample("fraud rules", seed -> new FraudRulesTest.Run(seed).run(false)),
                 sample("wrong decisions", seed -> new WrongDecisionTest.Run((int) seed).run()),
-                sample("spend", SpendFollowerTest::run));
+                sample("spend", SpendUnderFaultsTest::run));
     }
 
     private static DynamicTest sample(String kind, LongConsumer schedule) {

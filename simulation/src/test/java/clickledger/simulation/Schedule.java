@@ -11,8 +11,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import clickledger.testkit.BorderTraffic;
 import clickledger.testkit.BudgetModel;
@@ -283,7 +283,7 @@ final class Schedule {
     private void awaitWholeCheckpoints() {
         long deadlineMs = scheduler.nowMs() + Inspector.PATIENCE_MS;
         for (Group group : world.groups()) {
-            for (Member member : group.members()) {
+            for (SimulatedMember member : group.members()) {
                 while (member.disk().checkpoint() != null && !member.disk().isWhole()) {
                     scheduler.check(
                             scheduler.nowMs() < deadlineMs,

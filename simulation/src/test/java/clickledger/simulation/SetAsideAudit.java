@@ -5,7 +5,7 @@ import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 import clickledger.cluster.aside.DroppedTerms;
 import clickledger.cluster.aside.SetAside;
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.Objects;
 
@@ -27,7 +27,7 @@ record SetAsideAudit(World world) {
     }
 
     /** Damage may hide that write. A term is the time of its election. */
-    private boolean isLastWriteBeforeAWord(Node node, SetAside.Item item) {
+    private boolean isLastWriteBeforeAWord(SimulatedNode node, SetAside.Item item) {
         String problem = Objects.requireNonNullElse(item.problem(), "");
         boolean isHidden = item.rows() == 0 && problem.contains("fails its checksums") && node.hasHadBadDisk();
         return (isHidden || problem.startsWith("nothing need be lost"))

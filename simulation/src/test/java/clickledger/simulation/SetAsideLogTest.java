@@ -8,8 +8,8 @@ import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -27,7 +27,7 @@ class SetAsideLogTest {
     private final Timekeeper time = new Timekeeper(world);
     private final Writers writers = new Writers(world);
     private final Inspector inspector = new Inspector(world);
-    private final Node survivor = world.node(2);
+    private final SimulatedNode survivor = world.node(2);
 
     @BeforeEach
     void storeClicksOnBothSidesOfACheckpoint() {
@@ -35,7 +35,7 @@ class SetAsideLogTest {
         // The shards go back to their checkpoints.
         scheduler.demandOnly(EnumSet.complementOf(
                 EnumSet.of(Invariant.ONE_HISTORY, Invariant.REPLICAS_AGREE, Invariant.READS_ARE_FRESH)));
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         write("a");
         world.spec().initialMap().allShards().forEach(shard -> inspector.ask(shard, new SaveCheckpoint()));
         scheduler.runFor(2000);
@@ -79,15 +79,15 @@ class SetAsideLogTest {
     }
 
     private void goOnWithoutTheOthers() throws IOException {
-        for (Node lost : List.of(world.node(1), world.node(3))) {
+        for (SimulatedNode lost : List.of(world.node(1), world.node(3))) {
             lost.mount(lost.newDisk(), lost.configDisk());
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
         await(() -> survivor.dataDisk().exists("click-0/log.retired"));
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             node.dataDisk().replace("lost-disks-are-gone", new byte[0]);
         }
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         scheduler.runFor(5000);
     }
 

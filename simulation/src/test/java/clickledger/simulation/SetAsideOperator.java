@@ -4,7 +4,7 @@ import static clickledger.simulation.world.Invariant.LIVE_AFTER_HEALING;
 
 import clickledger.cluster.aside.SetAside;
 import clickledger.core.replica.Request;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,11 +19,11 @@ record SetAsideOperator(World world) {
         return settled().stream().flatMap(report -> report.items().stream()).toList();
     }
 
-    Map<Node, List<SetAside.Item>> listByNode() {
+    Map<SimulatedNode, List<SetAside.Item>> listByNode() {
         Iterator<SetAside.Report> reports = settled().iterator();
-        Map<Node, List<SetAside.Item>> items = new LinkedHashMap<>();
+        Map<SimulatedNode, List<SetAside.Item>> items = new LinkedHashMap<>();
         world.nodes().stream()
-                .filter(Node::running)
+                .filter(SimulatedNode::running)
                 .forEach(node -> items.put(node, reports.next().items()));
         return items;
     }
@@ -62,7 +62,7 @@ record SetAsideOperator(World world) {
 
     private List<SetAside.Report> askAll(Request<SetAside.Report> request, Predicate<SetAside.Report> wanted) {
         return world.nodes().stream()
-                .filter(Node::running)
+                .filter(SimulatedNode::running)
                 .map(node -> new Inspector(world).await(node, request, wanted))
                 .toList();
     }

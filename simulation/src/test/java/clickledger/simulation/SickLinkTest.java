@@ -6,9 +6,9 @@ import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.core.tokens.TokenRequests;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +23,8 @@ class SickLinkTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final World world = Product.worldOfLists(scheduler, 3, NumberList::new);
     private int added;
-    private Node sick;
-    private List<Node> others;
+    private SimulatedNode sick;
+    private List<SimulatedNode> others;
 
     @BeforeEach
     void found() {
@@ -55,7 +55,7 @@ class SickLinkTest {
 
         world.network().heal();
         writeFor(1000, SHARD);
-        assertThat(world.nodes()).allMatch(Node::ready);
+        assertThat(world.nodes()).allMatch(SimulatedNode::ready);
     }
 
     /** It could go on committing, but no other node could send it a click. */
@@ -79,19 +79,19 @@ class SickLinkTest {
     /** Nothing is written to the shard, so its replica doesn't fall behind. */
     @Test
     void aNodeWhoseReadsHangIsNotReady() {
-        Node follower = others.getFirst();
+        SimulatedNode follower = others.getFirst();
         follower.stallDisk(10_000);
         scheduler.runFor(7000);
         assertThat(world.group(SHARD).on(follower.id()).serving()).isFalse();
         assertThat(world.nodes()).filteredOn(node -> !node.ready()).containsExactly(follower);
 
         scheduler.runFor(5000);
-        assertThat(world.nodes()).allMatch(Node::ready);
+        assertThat(world.nodes()).allMatch(SimulatedNode::ready);
     }
 
     @Test
     void aNodeKnowsThatItIsCutOffFromALeaderWhomTheOthersFollow() {
-        Node apart = others.getFirst();
+        SimulatedNode apart = others.getFirst();
         world.network().cut(apart.id(), sick.id());
         world.network().cut(sick.id(), apart.id());
         writeFor(10_000, SHARD);
@@ -120,8 +120,8 @@ class SickLinkTest {
 
     @Test
     void aReplicaWhoseLoopSticksBeforeItServesKeepsNoLead() {
-        Node starting = others.getFirst();
-        Member replica = world.group(SHARD).on(starting.id());
+        SimulatedNode starting = others.getFirst();
+        SimulatedMember replica = world.group(SHARD).on(starting.id());
         writeFor(4000, SHARD);
         starting.crash();
         writeFor(1000, SHARD);
@@ -139,7 +139,7 @@ class SickLinkTest {
         assertThat(write).isCompleted();
     }
 
-    private Node leaderOf(ShardId shard) {
+    private SimulatedNode leaderOf(ShardId shard) {
         return world.group(shard).leaders().getFirst().node();
     }
 

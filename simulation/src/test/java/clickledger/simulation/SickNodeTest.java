@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.NumberList;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.HashSet;
 import java.util.Set;
@@ -57,7 +57,7 @@ class SickNodeTest {
     @Test
     void anIdleLeaderWhoseDiskHangsGivesWay() {
         found(3);
-        Node sick = leader();
+        SimulatedNode sick = leader();
         sick.stallDisk(SICK_MS);
         scheduler.runFor(3000);
 
@@ -68,9 +68,9 @@ class SickNodeTest {
     @Test
     void aReplicaThatAppliesNothingDoesNotKeepTheLeadThatItWins() {
         found(3);
-        Node leader = leader();
-        Node sick = world.node(leader.id() % 3 + 1);
-        Node third = world.node(sick.id() % 3 + 1);
+        SimulatedNode leader = leader();
+        SimulatedNode sick = world.node(leader.id() % 3 + 1);
+        SimulatedNode third = world.node(sick.id() % 3 + 1);
         sick.setLateApplying(1);
         third.crash();
         assertThat(confirmsWithin(1000)).isTrue();
@@ -101,7 +101,7 @@ class SickNodeTest {
     void aNodeWhoseDiskIsAlwaysSlowLeadsNothingUntilItIsQuickAgain() {
         found(3);
         scheduler.runFor(30_000);
-        Node sick = leader();
+        SimulatedNode sick = leader();
         sick.setDiskDelay(400);
         scheduler.runFor(20_000);
         assertThat(scheduler.runUntil(() -> leadsAny(sick), SICK_MS)).isFalse();
@@ -138,7 +138,7 @@ class SickNodeTest {
         }
 
         assertThat(term()).isEqualTo(term);
-        assertThat(world.nodes()).allMatch(Node::ready);
+        assertThat(world.nodes()).allMatch(SimulatedNode::ready);
     }
 
     @ParameterizedTest
@@ -146,8 +146,8 @@ class SickNodeTest {
     void aFollowerThatStoresOrAppliesNothingIsNotReadyUntilItHasCaughtUp(Sickness sickness) {
         found(3);
         scheduler.runFor(30_000);
-        Node sick = world.node(leader().id() % 3 + 1);
-        Member replica = world.group(SHARD).on(sick.id());
+        SimulatedNode sick = world.node(leader().id() % 3 + 1);
+        SimulatedMember replica = world.group(SHARD).on(sick.id());
         switch (sickness) {
             case DISK_HANGS -> sick.stallDisk(20_000);
             case LOOP_STICKS -> sick.stickLoop(SHARD, 20_000);
@@ -168,7 +168,7 @@ class SickNodeTest {
     @Test
     void onlyAClockThatDiffersIsCalledWrong() {
         found(3);
-        Node node = world.node(3);
+        SimulatedNode node = world.node(3);
         node.crash();
         node.start();
         assertThat(scheduler.runUntil(() -> !node.report().clockAgrees(), 5000)).isFalse();
@@ -183,22 +183,23 @@ class SickNodeTest {
     private void found(int nodes) {
         world = Product.worldOfLists(scheduler, nodes, NumberList::new);
         new Inspector(world).ask(SHARD, new NumberList.Add(added++, 0));
-        assertThat(scheduler.runUntil(() -> world.nodes().stream().allMatch(Node::ready), Inspector.PATIENCE_MS))
+        assertThat(scheduler.runUntil(
+                        () -> world.nodes().stream().allMatch(SimulatedNode::ready), Inspector.PATIENCE_MS))
                 .isTrue();
         scheduler.runFor(1000);
     }
 
-    private void silenceDataFrom(Node sick) {
+    private void silenceDataFrom(SimulatedNode sick) {
         world.nodes().stream()
                 .filter(other -> other.id() != sick.id())
                 .forEach(other -> world.network().silenceDataLane(sick.id(), other.id()));
     }
 
-    private Node leader() {
+    private SimulatedNode leader() {
         return world.group(SHARD).leaders().getFirst().node();
     }
 
-    private boolean leadsAny(Node node) {
+    private boolean leadsAny(SimulatedNode node) {
         return world.groups().stream().anyMatch(group -> group.on(node.id()).believesItLeads());
     }
 

@@ -11,7 +11,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ class SlowBackupTest {
         List<String> copied = folder.read("000001").of(ledger).files().stream()
                 .map(FileRef::name)
                 .toList();
-        for (Member member : world.group(ledger).members()) {
+        for (SimulatedMember member : world.group(ledger).members()) {
             List<String> needed =
                     member.disk().checkpointedFiles().map(FileRef::name).toList();
             assertThat(copied).anyMatch(name -> !needed.contains(name));

@@ -3,8 +3,8 @@ package clickledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +27,7 @@ class SlowDiskRestartTest {
             writers.sendAttempts(List.of(new Attempt("c" + i, 1, 1, nowMs, 1000, null)));
         }
         scheduler.runFor(550);
-        world.nodes().forEach(Node::kill);
+        world.nodes().forEach(SimulatedNode::kill);
         scheduler.runFor(5000);
         world.network().heal();
         scheduler.runFor(5000);

@@ -7,8 +7,8 @@ import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.cluster.net.AvoidedNodes;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,7 @@ class SlowNodeTest {
     private static final ShardId SHARD = ShardId.click(0);
 
     private Scheduler scheduler = new Scheduler(1);
-    private final Set<Node> stuttering = new HashSet<>();
+    private final Set<SimulatedNode> stuttering = new HashSet<>();
     private World world;
 
     enum Fault {
@@ -43,12 +43,12 @@ class SlowNodeTest {
     @EnumSource
     void oneOfFiveIsAvoidedWithinFiveSecondsAndGetsItsLeadsBackSlowly(Fault fault) {
         found(5);
-        Node slow = leader();
+        SimulatedNode slow = leader();
         strike(slow, fault);
         scheduler.runFor(5000);
 
         assertThat(leadsAny(slow)).isFalse();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             assertThat(avoidedBy(node)).containsExactly(slow);
             AvoidedNodes.Why why = node.avoided().why(slow.id()).orElseThrow();
             assertThat(why.kind()).isEqualTo(AvoidedNodes.Kind.SLOW);
@@ -67,7 +67,7 @@ class SlowNodeTest {
     @EnumSource
     void oneOfThreeIsAvoided(Fault fault) {
         found(3);
-        Node slow = leader();
+        SimulatedNode slow = leader();
         strike(slow, fault);
         scheduler.runFor(10_000);
 
@@ -81,7 +81,7 @@ class SlowNodeTest {
         for (long seed = 0; seed < 30; seed++) {
             scheduler = new Scheduler(seed);
             found(nodes);
-            Node slow = leader();
+            SimulatedNode slow = leader();
             strike(slow, Fault.LOSS);
             scheduler.runFor(5000);
 
@@ -95,7 +95,7 @@ class SlowNodeTest {
     @EnumSource
     void twoOfFiveAreAvoided(Fault fault) {
         found(5);
-        List<Node> slow = world.nodes().subList(0, 2);
+        List<SimulatedNode> slow = world.nodes().subList(0, 2);
         slow.forEach(node -> strike(node, fault));
         scheduler.runFor(15_000);
 
@@ -115,7 +115,7 @@ class SlowNodeTest {
     @Test
     void aSlowNodeIsUsedAgainWhileTheDeadLeaveNoRoom() {
         found(5);
-        Node slow = world.node(1);
+        SimulatedNode slow = world.node(1);
         strike(slow, Fault.DELAY);
         world.node(2).kill();
         scheduler.runFor(5000);
@@ -146,7 +146,7 @@ class SlowNodeTest {
     @Test
     void aDrainedNodeWithNoSpareOneGoesOnVotingAndLeadsOnlyForWantOfAnother() {
         found(3);
-        Node drained = leader();
+        SimulatedNode drained = leader();
         new Inspector(world).ask(ShardId.CONTROL, new RosterChange.Assign(drained.id(), Roster.Duty.DRAINED));
         scheduler.runFor(5000);
         assertThat(scheduler.runUntil(() -> leadsAny(drained) || !allAvoid(List.of(drained)), 30_000))
@@ -172,7 +172,7 @@ class SlowNodeTest {
         scheduler.runFor(30_000);
     }
 
-    private void strike(Node node, Fault fault) {
+    private void strike(SimulatedNode node, Fault fault) {
         switch (fault) {
             case DELAY -> world.network().impair(node.id(), 50, 0);
             case LOSS -> world.network().impair(node.id(), 0, 0.02);
@@ -184,7 +184,7 @@ class SlowNodeTest {
         }
     }
 
-    private void stutter(Node node) {
+    private void stutter(SimulatedNode node) {
         if (stuttering.contains(node)) {
             node.pause();
             scheduler.after(200, node::resume);
@@ -198,23 +198,23 @@ class SlowNodeTest {
         world.nodes().forEach(node -> node.setDiskDelay(0));
     }
 
-    private boolean allAvoid(List<Node> avoided) {
+    private boolean allAvoid(List<SimulatedNode> avoided) {
         return world.nodes().stream()
-                .filter(Node::running)
+                .filter(SimulatedNode::running)
                 .allMatch(node -> avoidedBy(node).equals(avoided));
     }
 
-    private List<Node> avoidedBy(Node judge) {
+    private List<SimulatedNode> avoidedBy(SimulatedNode judge) {
         return world.nodes().stream()
                 .filter(node -> judge.avoided().contains(node.id()))
                 .toList();
     }
 
-    private Node leader() {
+    private SimulatedNode leader() {
         return world.group(SHARD).leaders().getFirst().node();
     }
 
-    private boolean leadsAny(Node node) {
+    private boolean leadsAny(SimulatedNode node) {
         return world.groups().stream().anyMatch(group -> group.on(node.id()).believesItLeads());
     }
 }

@@ -10,8 +10,8 @@ import clickledger.core.explain.ChangeReads;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
@@ -56,7 +56,7 @@ class SplitHistoryTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void aVoidInTheLogGetsItsClickAndBothFoldersAreDeleted(long seed) {
-        Verdict untimed = new Verdict("v", ID, Verdict.Action.VOID, null, null, "ann");
+        FraudVerdict untimed = new FraudVerdict("v", ID, FraudVerdict.Action.VOID, null, null, "ann");
         SetAsideOperator operator =
                 loseAClickAnd(seed, () -> inspector.ask(SHARD, new StoreVerdicts(List.of(untimed))));
         assertApartFromTheClick(operator, row -> untimed.equals(row.verdict()));

@@ -17,8 +17,8 @@ import clickledger.core.replica.ShardId;
 import clickledger.core.replica.StateDigest;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -203,7 +203,7 @@ class SpreadingStateTest {
         World world = schedule.world();
         world.group(ShardId.ledger(0)).keepAllComputing();
         send(schedule);
-        world.nodes().forEach(Node::noteWrongState);
+        world.nodes().forEach(SimulatedNode::noteWrongState);
         runs.forEach((node, run) -> {
             runs.keySet()
                     .forEach(wrong -> run.report(
@@ -303,7 +303,7 @@ class SpreadingStateTest {
         Group group = disguiseAfterTheOthersRestarted(trigger, world -> {
             assertThat(world.scheduler().runUntil(() -> trigger.victim() != null, 1000))
                     .isTrue();
-            Node writer = trigger.victim().node();
+            SimulatedNode writer = trigger.victim().node();
             world.nodes().stream().filter(node -> node.id() != writer.id()).forEach(node -> node.stallDisk(3000));
             world.scheduler().runFor(2000);
             writer.crash();
@@ -316,7 +316,7 @@ class SpreadingStateTest {
     }
 
     /** Those of its stored checkpoint. */
-    private static List<ByteBuffer> verdictRuns(Member member) {
+    private static List<ByteBuffer> verdictRuns(SimulatedMember member) {
         Checkpoint stored = member.disk().checkpoint();
         return (stored == null ? List.<FileRef>of() : stored.files())
                 .stream()
@@ -342,8 +342,8 @@ class SpreadingStateTest {
         World world = schedule.world();
         world.scheduler().runFor(60_000);
         Group group = world.group(clicks);
-        Member leader = group.leaders().getFirst();
-        List<Member> followers =
+        SimulatedMember leader = group.leaders().getFirst();
+        List<SimulatedMember> followers =
                 group.members().stream().filter(each -> !each.equals(leader)).toList();
         lagging.set(followers.getFirst().node().id());
         schedule.sendVerdicts(8);
@@ -352,7 +352,7 @@ class SpreadingStateTest {
         world.scheduler().runFor(3000);
         new Inspector(world).ask(clicks, new SaveCheckpoint());
         world.scheduler().runFor(10_000);
-        for (Member sound : List.of(followers.getLast(), leader)) {
+        for (SimulatedMember sound : List.of(followers.getLast(), leader)) {
             assertThat(verdictRuns(sound)).as("the runs that it restarts with").isNotEmpty();
             new Inspector(world).askAsLeader(sound.equals(leader) ? followers.getLast() : leader, new Search.ReadEnd());
             sound.node().crash();
@@ -392,7 +392,7 @@ class SpreadingStateTest {
         send(schedule);
         assertThat(trigger.victim()).as("the replica with the wrong value").isNotNull();
         ShardId shard = trigger.victim().shard();
-        Node sound = soundBeside(trigger, world);
+        SimulatedNode sound = soundBeside(trigger, world);
 
         if (soundIsAway) {
             sound.crash();
@@ -412,7 +412,7 @@ class SpreadingStateTest {
         schedule.auditEnd(schedule.sealAll());
     }
 
-    private static Node soundBeside(Trigger trigger, World world) {
+    private static SimulatedNode soundBeside(Trigger trigger, World world) {
         return world.node(trigger.victim().node().id() == 1 ? 2 : 1);
     }
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.cluster.host.HostReport;
 import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.GetPeriod;
 import clickledger.simulation.world.Invariant;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -34,12 +34,12 @@ class StaleSealTest {
         Writers writers = new Writers(world);
         Inspector inspector = new Inspector(world);
         int day = world.spec().firstPeriod();
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         writers.sendAttempts(List.of(new Attempt("c", 1, 1, time.nowMs(), 1000, null)));
         await(writers::allAnswered);
 
         loseInTheClickShard(() -> {
-            writers.sendVerdicts(List.of(new Verdict("v", "c", Verdict.Action.VOID, null, null, "ann")));
+            writers.sendVerdicts(List.of(new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, "ann")));
             await(writers::allAnswered);
             time.advanceTo(world.spec().calendar().cutMs(day));
             inspector.await(ShardId.CONTROL, new GetPeriod(day), status -> status.seal() != null);
@@ -60,8 +60,8 @@ class StaleSealTest {
 
     /** Node 3 misses it, node 1 loses its disk, and node 2 forgets it in the click shard alone. */
     private void loseInTheClickShard(Runnable losing) throws IOException {
-        Node emptied = world.node(1);
-        Node forgetful = world.node(2);
+        SimulatedNode emptied = world.node(1);
+        SimulatedNode forgetful = world.node(2);
         scheduler.runFor(2000);
         world.network().isolate(world.node(3));
         SimulatedDisk oldData = forgetful.dataDisk().copy();
@@ -86,7 +86,7 @@ class StaleSealTest {
         scheduler.runFor(5000);
         emptied.start();
         world.network().heal();
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
     }
 
     private void await(BooleanSupplier condition) {

@@ -9,7 +9,7 @@ import clickledger.core.clicks.archive.DropInherited;
 import clickledger.core.clicks.growth.HandOver;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.SaveCheckpoint;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,8 +56,8 @@ class StoppedGrowthTest {
         script.await(
                 "the founders are logged",
                 () -> script.world.roster().growthOrNone().hasFounded(CHILD));
-        script.world.nodes().forEach(Node::kill);
-        script.world.nodes().forEach(Node::start);
+        script.world.nodes().forEach(SimulatedNode::kill);
+        script.world.nodes().forEach(SimulatedNode::start);
 
         script.pass(60_000);
 
@@ -109,7 +109,7 @@ class StoppedGrowthTest {
         script.end();
     }
 
-    private static boolean hasLog(Node node) {
+    private static boolean hasLog(SimulatedNode node) {
         return node.dataDisk().exists(CHILD + "/log");
     }
 }

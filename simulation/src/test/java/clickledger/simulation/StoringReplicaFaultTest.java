@@ -7,8 +7,8 @@ import clickledger.cluster.log.TestLog;
 import clickledger.cluster.net.Duty;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +27,7 @@ class StoringReplicaFaultTest {
     private final Schedule schedule;
     private final World world;
     private final ShardId shard;
-    private Member storing;
+    private SimulatedMember storing;
 
     StoringReplicaFaultTest(long seed) {
         schedule = new Schedule(seed, Setup.small(16, false, 200), UnaryOperator.identity());
@@ -62,8 +62,8 @@ class StoringReplicaFaultTest {
 
     @Test
     void bothThatComputeLoseTheirDisksInTurn() {
-        for (Member computing : with(Duty.COMPUTING)) {
-            Node node = computing.node();
+        for (SimulatedMember computing : with(Duty.COMPUTING)) {
+            SimulatedNode node = computing.node();
             node.mount(node.newDisk(), node.configDisk());
             send();
             node.start();
@@ -83,7 +83,7 @@ class StoringReplicaFaultTest {
         assertThat(paths).isNotEmpty();
         storing.node().expectDamageAt(paths);
         paths.forEach(storing.node().dataDisk()::flipBit);
-        Node lost =
+        SimulatedNode lost =
                 with(Duty.COMPUTING).get(world.scheduler().random().nextInt(2)).node();
         lost.kill();
 
@@ -96,7 +96,7 @@ class StoringReplicaFaultTest {
 
     @Test
     void aDiskAtItsReserveKeepsNoSpareLogFiles() throws IOException {
-        Node node = storing.node();
+        SimulatedNode node = storing.node();
         node.setDiskLow(true);
         world.scheduler().runFor(10_000);
 
@@ -117,7 +117,7 @@ class StoringReplicaFaultTest {
         world.scheduler().runFor(3000);
     }
 
-    private List<Member> with(Duty duty) {
+    private List<SimulatedMember> with(Duty duty) {
         return world.group(shard).members().stream()
                 .filter(member -> member.duty() == duty)
                 .toList();

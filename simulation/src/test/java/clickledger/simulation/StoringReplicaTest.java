@@ -16,8 +16,8 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,7 +49,7 @@ class StoringReplicaTest {
 
         assertThat(world.storingSteps().get(World.StoringStep.BEGAN)).isEqualTo(before.get(World.StoringStep.BEGAN));
         assertEven();
-        for (Member member : storing(CLICKS)) {
+        for (SimulatedMember member : storing(CLICKS)) {
             assertThat(member.disk().checkpoint().index()).isGreaterThanOrEqualTo(index);
             assertThat(member.disk().files().list())
                     .containsExactlyInAnyOrderElementsOf(
@@ -78,8 +78,8 @@ class StoringReplicaTest {
     void oneThatWinsByItsLongerLogPassesTheLeadOnWithoutWarming() {
         Set<Integer> neverWarm = new HashSet<>();
         start(congested(neverWarm));
-        Member old = leader();
-        Member warm = warmFollower();
+        SimulatedMember old = leader();
+        SimulatedMember warm = warmFollower();
         neverWarm.add(storing(CLICKS).getFirst().node().id());
         world.network().silenceDataLane(old.node().id(), warm.node().id());
         schedule.clickAds(1);
@@ -93,7 +93,7 @@ class StoringReplicaTest {
     @Test
     void oneWhoseCopyGetsNoAnswerWarmsWithoutWaitingForThat() {
         start(UnaryOperator.identity());
-        Member standby = storing(CLICKS).getFirst();
+        SimulatedMember standby = storing(CLICKS).getFirst();
         world.network().silenceBulkLaneOf(standby.node().id());
         schedule.clickAds(40);
         world.scheduler().runFor(1500);
@@ -121,8 +121,8 @@ class StoringReplicaTest {
     @Test
     void aFollowerThatComesAndGoesWarmsItEverMoreRarely() {
         start(UnaryOperator.identity());
-        Node flapping = warmFollower().node();
-        Member standby = storing(CLICKS).getFirst();
+        SimulatedNode flapping = warmFollower().node();
+        SimulatedMember standby = storing(CLICKS).getFirst();
         int warmUps = 0;
         for (int i = 0; i < 12; i++) {
             warmUps += standby.duty() == Duty.STORING ? 1 : 0;
@@ -152,7 +152,7 @@ class StoringReplicaTest {
             }
             return call.get();
         }));
-        Member standby = storing(CLICKS).getFirst();
+        SimulatedMember standby = storing(CLICKS).getFirst();
         unlike.add(CLICKS);
         long index = new Inspector(world).ask(CLICKS, new SaveCheckpoint()).index();
         world.scheduler().runFor(10_000);
@@ -171,7 +171,7 @@ class StoringReplicaTest {
         world.nodes().forEach(node -> node.kill());
         world.nodes().forEach(node -> node.start());
         world.scheduler().runFor(150_000);
-        Member standby = storing(CLICKS).getFirst();
+        SimulatedMember standby = storing(CLICKS).getFirst();
 
         for (int i = 0; i < 10; i++) {
             schedule.sendThenSkip(2000, MINUTE_MS);
@@ -195,7 +195,7 @@ class StoringReplicaTest {
                         lacking.contains(context.node()) && context.shard().equals(CLICKS)
                                 ? List.of("late")
                                 : overdue.apply(null)));
-        Node node = storing(CLICKS).getFirst().node();
+        SimulatedNode node = storing(CLICKS).getFirst().node();
         lacking.addAll(List.of(1, 2, 3));
         node.kill();
         node.start();
@@ -276,8 +276,8 @@ class StoringReplicaTest {
             }
             return congested(slow).apply(real).open(context, checkpoint);
         });
-        Node starting = storing(CLICKS).getFirst().node();
-        Node down = warmFollower().node();
+        SimulatedNode starting = storing(CLICKS).getFirst().node();
+        SimulatedNode down = warmFollower().node();
         slow.add(starting.id());
         starting.kill();
         starting.start();
@@ -347,18 +347,18 @@ class StoringReplicaTest {
         return new Inspector(world).ask(CLICKS, new ReadClickStatus()).outboxBatches();
     }
 
-    private Member leader() {
+    private SimulatedMember leader() {
         return world.group(CLICKS).leaders().getFirst();
     }
 
-    private Member warmFollower() {
+    private SimulatedMember warmFollower() {
         return world.group(CLICKS).members().stream()
                 .filter(member -> member.duty() == Duty.COMPUTING && !member.believesItLeads())
                 .findFirst()
                 .orElseThrow();
     }
 
-    private List<Member> storing(ShardId shard) {
+    private List<SimulatedMember> storing(ShardId shard) {
         return world.group(shard).members().stream()
                 .filter(member -> member.duty() != Duty.COMPUTING)
                 .toList();

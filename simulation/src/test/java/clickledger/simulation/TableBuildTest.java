@@ -14,8 +14,8 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
@@ -63,7 +63,7 @@ class TableBuildTest {
 
     @Test
     void batchesLeaveWhileTheOnlyFollowerBuildsAndCheckpointsDoNotMakeItWait() {
-        Member standby = follower(Duty.STORING);
+        SimulatedMember standby = follower(Duty.STORING);
         slow.add(standby.node().id());
         follower(Duty.COMPUTING).node().kill();
         world.scheduler().runFor(4000);
@@ -83,7 +83,7 @@ class TableBuildTest {
 
     @Test
     void theLeadComesHomeOnlyOnceTheTableIsBuiltAndNoOtherDropsItsOwnBefore() {
-        Member home = leader();
+        SimulatedMember home = leader();
         slow.add(home.node().id());
         home.node().kill();
         world.scheduler().runFor(5000);
@@ -100,7 +100,7 @@ class TableBuildTest {
 
     @Test
     void aNodeThatReturnsToItsLeadKeepsItsTable() {
-        Member home = leader();
+        SimulatedMember home = leader();
         home.node().kill();
         world.scheduler().runFor(5000);
         home.node().start();
@@ -113,12 +113,12 @@ class TableBuildTest {
 
     @Test
     void afterAllHaveStoppedTheFirstWithATableLeads() {
-        for (Node first : world.nodes()) {
+        for (SimulatedNode first : world.nodes()) {
             world.nodes().forEach(node -> slow.add(node.id()));
-            world.nodes().forEach(Node::kill);
-            world.nodes().forEach(Node::start);
+            world.nodes().forEach(SimulatedNode::kill);
+            world.nodes().forEach(SimulatedNode::start);
             world.scheduler().runFor(5000);
-            assertThat(world.group(CLICKS).members()).noneMatch(Member::believesItLeads);
+            assertThat(world.group(CLICKS).members()).noneMatch(SimulatedMember::believesItLeads);
 
             slow.remove(first.id());
             assertThat(world.scheduler().runUntil(world.group(CLICKS).on(first.id())::believesItLeads, 5000))
@@ -133,8 +133,8 @@ class TableBuildTest {
     @Test
     void untilAnUpgradeIsFinishedItIsSaidToWarmOrCatchUp() {
         start(4);
-        Member standby = follower(Duty.STORING);
-        Member returning = follower(Duty.COMPUTING);
+        SimulatedMember standby = follower(Duty.STORING);
+        SimulatedMember returning = follower(Duty.COMPUTING);
         slow.addAll(List.of(standby.node().id(), returning.node().id()));
         returning.node().kill();
         world.scheduler().runFor(4000);
@@ -155,9 +155,9 @@ class TableBuildTest {
     /** Every replica looks up the ids of the entry that passes a cut. */
     @Test
     void aFollowerThatMeetsACutFinishesItsTableAndDecidesAsTheLeader() {
-        Member standby = follower(Duty.STORING);
+        SimulatedMember standby = follower(Duty.STORING);
         slow.add(standby.node().id());
-        Node lost = follower(Duty.COMPUTING).node();
+        SimulatedNode lost = follower(Duty.COMPUTING).node();
         lost.kill();
         world.scheduler().runFor(4000);
         assertThat(standby.duty()).isEqualTo(Duty.BUILDING);
@@ -171,9 +171,9 @@ class TableBuildTest {
 
     @Test
     void aSavedTableIsLoadedAfterAPowerCutAndOutlastsATimeOfStoring() {
-        world.nodes().forEach(Node::cutPower);
+        world.nodes().forEach(SimulatedNode::cutPower);
         tables.clear();
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
         world.scheduler().runFor(10_000);
         assertThat(tables).filteredOn(table -> table.loadedStripes() == 1).hasSizeGreaterThanOrEqualTo(2);
 
@@ -191,8 +191,8 @@ class TableBuildTest {
         world.scheduler().runFor(3000);
         byte[] fresh = leader().node().dataDisk().peek(SAVED);
         assertThat(fresh).isNotEqualTo(stale);
-        world.nodes().forEach(Node::kill);
-        for (Node node : world.nodes()) {
+        world.nodes().forEach(SimulatedNode::kill);
+        for (SimulatedNode node : world.nodes()) {
             byte[] planted = harm.equals("stale") ? stale : fresh.clone();
             if (harm.equals("torn")) {
                 Arrays.fill(planted, planted.length / 2, planted.length, (byte) 0);
@@ -205,7 +205,7 @@ class TableBuildTest {
                 node.dataDisk().makeUnreadable(SAVED);
             }
         }
-        world.nodes().forEach(Node::start);
+        world.nodes().forEach(SimulatedNode::start);
         send(10);
 
         assertThat(world.nodes()).allMatch(node -> node.report().mends().isEmpty());
@@ -214,7 +214,7 @@ class TableBuildTest {
 
     @Test
     void nothingIsSavedWhileTheDiskIsLow() throws IOException {
-        Node node = follower(Duty.COMPUTING).node();
+        SimulatedNode node = follower(Duty.COMPUTING).node();
         node.setDiskLow(true);
         world.scheduler().runFor(5000);
         node.dataDisk().delete(SAVED);
@@ -262,15 +262,15 @@ class TableBuildTest {
         }
     }
 
-    private static boolean isElected(Member member) {
+    private static boolean isElected(SimulatedMember member) {
         return member.raft().filter(raft -> raft.status().leading()).isPresent();
     }
 
-    private Member leader() {
+    private SimulatedMember leader() {
         return world.group(CLICKS).leaders().getFirst();
     }
 
-    private Member follower(Duty duty) {
+    private SimulatedMember follower(Duty duty) {
         return world.group(CLICKS).members().stream()
                 .filter(member -> member.node().running() && member.duty() == duty && !member.believesItLeads())
                 .findFirst()

@@ -7,7 +7,7 @@ import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.core.time.SetClock;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.concurrent.CompletableFuture;
 
@@ -90,7 +90,7 @@ final class Timekeeper {
         if (operatorIsAway) {
             return;
         }
-        world.nodes().stream().filter(Node::clockLags).findFirst().ifPresent(node -> {
+        world.nodes().stream().filter(SimulatedNode::clockLags).findFirst().ifPresent(node -> {
             var _ = world.outside().callNode(node.id(), new ClockStatus.Confirm(world.wallClockMs()), TIMEOUT_MS);
         });
     }

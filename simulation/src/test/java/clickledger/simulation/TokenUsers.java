@@ -17,9 +17,9 @@ import clickledger.server.admin.auth.Secrets;
 import clickledger.server.admin.auth.SeenTokens;
 import clickledger.server.admin.auth.TokenCache;
 import clickledger.server.http.Problem;
-import clickledger.simulation.world.Dice;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.PartDice;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class TokenUsers {
 
     private final World world;
     private final Scheduler scheduler;
-    private final Dice random;
+    private final PartDice random;
     private final Map<SimulatedDisk, Holder> holders = new HashMap<>();
     private final List<String> created = new ArrayList<>();
     private final Set<String> maybeRevoked = new HashSet<>();
@@ -95,14 +95,14 @@ final class TokenUsers {
         } else if (kind == 1 && !created.isEmpty()) {
             revoke(random.nextInt(4) == 0 ? Token.ADMIN : created.get(random.nextInt(created.size())));
         }
-        world.nodes().stream().filter(Node::running).forEach(this::present);
+        world.nodes().stream().filter(SimulatedNode::running).forEach(this::present);
     }
 
     /** In a cluster that has recovered: every node follows in time, though nobody tells it. */
     void checkAllFollow() {
         Confirmed before = confirmed();
         long deadlineMs = scheduler.nowMs() + FOLLOWS_WITHIN_MS;
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             Holder holder = holders.get(node.configDisk());
             scheduler.runUntil(() -> follows(holder, before), deadlineMs - scheduler.nowMs());
             holder.knownCreated.addAll(before.created());
@@ -111,7 +111,7 @@ final class TokenUsers {
         }
     }
 
-    private void start(Node node, Machine machine, Transport transport, Shards shards) throws IOException {
+    private void start(SimulatedNode node, Machine machine, Transport transport, Shards shards) throws IOException {
         if (node.generation() > 0 && !holders.containsKey(node.configDisk())) {
             // As the command that replaces a node does.
             SeenTokens.forget(machine.config());
@@ -159,7 +159,7 @@ final class TokenUsers {
         });
     }
 
-    private void tell(Node node, Consumer<Holder> onReached) {
+    private void tell(SimulatedNode node, Consumer<Holder> onReached) {
         Holder holder = holders.get(node.configDisk());
         TokenCache told = holder == null ? null : holder.cache;
         var _ = world.outside()
@@ -171,7 +171,7 @@ final class TokenUsers {
                 });
     }
 
-    private void present(Node node) {
+    private void present(SimulatedNode node) {
         Holder holder = holders.get(node.configDisk());
         for (String name : holder.knownRevoked) {
             scheduler.check(

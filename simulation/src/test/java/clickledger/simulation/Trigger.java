@@ -5,7 +5,7 @@ import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.SplittableRandom;
 
@@ -19,8 +19,8 @@ final class Trigger {
     final SplittableRandom random;
     private final Role role;
     private World world;
-    private Member laggard;
-    private Member victim;
+    private SimulatedMember laggard;
+    private SimulatedMember victim;
     private boolean victimStartedAgain;
     private long savedIndex;
     private String struckFile;
@@ -35,7 +35,7 @@ final class Trigger {
     }
 
     /** Also for a member that is too far behind to serve. */
-    void arm(World running, Member behind) {
+    void arm(World running, SimulatedMember behind) {
         arm(running);
         laggard = behind;
     }
@@ -44,7 +44,7 @@ final class Trigger {
         if (world == null || victim != null) {
             return false;
         }
-        Member member = world.group(context.shard()).on(context.node());
+        SimulatedMember member = world.group(context.shard()).on(context.node());
         if (!(member.serving() || member.equals(laggard)) || member.believesItLeads() != (role == Role.LEADER)) {
             return false;
         }
@@ -77,7 +77,7 @@ final class Trigger {
     }
 
     /** Null until it has fired. */
-    Member victim() {
+    SimulatedMember victim() {
         return victim;
     }
 

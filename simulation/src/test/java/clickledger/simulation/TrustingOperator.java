@@ -1,7 +1,7 @@
 package clickledger.simulation;
 
 import clickledger.simulation.world.Group;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,22 +17,22 @@ final class TrustingOperator {
     private static final int LOOKS_BEFORE_A_WORD = 4;
 
     private final World world;
-    private final Predicate<Node> isHarmed;
-    private final Predicate<Node> isSilent;
+    private final Predicate<SimulatedNode> isHarmed;
+    private final Predicate<SimulatedNode> isSilent;
     private int looks;
 
     /**
      * @param isHarmed whether the node may have lost a log, or have an old one
      * @param isSilent whether a harmed node may also not answer for a log that it has lost
      */
-    TrustingOperator(World world, Predicate<Node> isHarmed, Predicate<Node> isSilent) {
+    TrustingOperator(World world, Predicate<SimulatedNode> isHarmed, Predicate<SimulatedNode> isSilent) {
         this.world = world;
         this.isHarmed = isHarmed;
         this.isSilent = isSilent;
     }
 
     /** For nodes that stay away. */
-    static void watch(World world, Predicate<Node> isGone) {
+    static void watch(World world, Predicate<SimulatedNode> isGone) {
         new TrustingOperator(world, isGone, isGone).watch();
     }
 
@@ -49,14 +49,14 @@ final class TrustingOperator {
                 .filter(group -> group.leaders().isEmpty())
                 .toList();
         boolean isNeeded = !waiting.isEmpty()
-                && world.nodes().stream().allMatch(isHarmed.or(Node::running))
+                && world.nodes().stream().allMatch(isHarmed.or(SimulatedNode::running))
                 && waiting.stream().allMatch(group -> group.awaitsAWord(isHarmed, isSilent));
         looks = isNeeded ? looks + 1 : 0;
         if (looks == LOOKS_BEFORE_A_WORD) {
             looks = 0;
             world.nodes().stream()
                     .filter(node -> !isHarmed.test(node) && node.isInDoubt())
-                    .forEach(Node::trust);
+                    .forEach(SimulatedNode::trust);
         }
     }
 }

@@ -3,8 +3,8 @@ package clickledger.simulation;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.testkit.BudgetModel;
 import clickledger.testkit.CountingModel;
 import clickledger.testkit.CountingModel.Change;
@@ -66,7 +66,7 @@ record Truth(List<Judged> rows, List<Change> changes) {
     private static Judged judge(CountingModel model, ArchiveRows.Row row) {
         ItemStatus status = row.item() instanceof Attempt attempt
                 ? model.add(attempt, row.stampMs())
-                : model.add((Verdict) row.item(), row.stampMs());
+                : model.add((FraudVerdict) row.item(), row.stampMs());
         return new Judged(row.item(), row.stampMs(), status);
     }
 

@@ -19,7 +19,7 @@ import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ class UnconfirmedValueTest {
     private final Set<Integer> lagging = new HashSet<>();
     private World world;
     private Inspector inspector;
-    private Member leader;
+    private SimulatedMember leader;
 
     /** The leader's wrong checkpoint has this earlier state. */
     private Checkpoint stale;
@@ -93,7 +93,7 @@ class UnconfirmedValueTest {
         boolean storesIt = world.scheduler().runUntil(this::leaderHasStoredAStatement, 15_000);
 
         assertThat(world.group(LEDGER).members())
-                .allMatch(Member::serving)
+                .allMatch(SimulatedMember::serving)
                 .filteredOn(UnconfirmedValueTest::hasStatement)
                 .containsExactly(leader);
         assertThat(storesIt).as("whether the leader stores it alone").isFalse();
@@ -103,7 +103,7 @@ class UnconfirmedValueTest {
                 .isTrue();
     }
 
-    private static boolean hasStatement(Member replica) {
+    private static boolean hasStatement(SimulatedMember replica) {
         return replica.disk().files().list().stream().anyMatch(name -> name.endsWith("statement"));
     }
 
@@ -183,7 +183,7 @@ class UnconfirmedValueTest {
         awaitFault();
         boolean storesIt = storesTheStaleState(index);
 
-        assertThat(world.group(LEDGER).members()).allMatch(Member::serving);
+        assertThat(world.group(LEDGER).members()).allMatch(SimulatedMember::serving);
         assertThat(storesIt)
                 .as("whether the leader stores its wrong checkpoint")
                 .isFalse();

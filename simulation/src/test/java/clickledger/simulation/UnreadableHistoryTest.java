@@ -6,8 +6,8 @@ import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
@@ -26,7 +26,7 @@ class UnreadableHistoryTest {
 
     @Test
     void itIsListedOnlyUntilAReadShowsThatNothingConfirmedIsMissing() {
-        Node leader = cutAWriteShort();
+        SimulatedNode leader = cutAWriteShort();
         leader.crash();
         world.network().heal();
         writers.sendAttempts(attempts("later"));
@@ -53,16 +53,16 @@ class UnreadableHistoryTest {
     @Test
     @KnownIssue(failsWith = "the list after a true word")
     void itIsNotListedAfterATrueWord() {
-        Node leader = cutAWriteShort();
-        List<Node> others = world.nodes().stream()
+        SimulatedNode leader = cutAWriteShort();
+        List<SimulatedNode> others = world.nodes().stream()
                 .filter(other -> other.id() != leader.id())
                 .toList();
-        world.nodes().forEach(Node::cutPower);
+        world.nodes().forEach(SimulatedNode::cutPower);
         world.network().heal();
-        others.forEach(Node::start);
-        await(() -> others.stream().allMatch(Node::isInDoubt));
+        others.forEach(SimulatedNode::start);
+        await(() -> others.stream().allMatch(SimulatedNode::isInDoubt));
         world.trustEveryDisk();
-        others.forEach(Node::trust);
+        others.forEach(SimulatedNode::trust);
         writers.sendAttempts(attempts("later"));
         await(writers::allAnswered);
         leader.start();
@@ -73,11 +73,12 @@ class UnreadableHistoryTest {
         assertThat(operator.list()).as("the list after a true word").isEmpty();
     }
 
-    private Node cutAWriteShort() {
-        await(() -> world.nodes().stream().allMatch(Node::ready));
+    private SimulatedNode cutAWriteShort() {
+        await(() -> world.nodes().stream().allMatch(SimulatedNode::ready));
         writers.sendAttempts(attempts("confirmed"));
         await(writers::allAnswered);
-        Node leader = world.group(ShardId.click(0)).leaders().getFirst().node();
+        SimulatedNode leader =
+                world.group(ShardId.click(0)).leaders().getFirst().node();
         world.nodes().stream()
                 .filter(other -> other.id() != leader.id())
                 .forEach(other -> world.network().cut(leader.id(), other.id()));

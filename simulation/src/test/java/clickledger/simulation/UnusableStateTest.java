@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Disk;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.ReplicaDisk;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ class UnusableStateTest {
     @Test
     void oneThatKeepsFailingFromItsStateCopiesANewerOne() {
         work(ShardId.Kind.LEDGER);
-        Disk disk = world.group(shard).on(2).disk();
+        ReplicaDisk disk = world.group(shard).on(2).disk();
         long wrongIndex = disk.checkpoint().index();
         spoilsOn = node -> node == 2 && disk.checkpoint().index() == wrongIndex;
         spoil = _ -> {
@@ -59,7 +59,7 @@ class UnusableStateTest {
     @Test
     void filesThatAreLostWhileNoPeerIsInReachCastNoDoubtOnTheState() {
         work(ShardId.Kind.CLICK);
-        Node node = world.node(2);
+        SimulatedNode node = world.node(2);
         world.network().isolate(node);
         node.crash();
         node.expectDamage();
@@ -85,7 +85,7 @@ class UnusableStateTest {
         world.scheduler().runFor(60_000);
 
         assertThat(refusals).isEqualTo(tries);
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             assertThat(node.report().halts()).singleElement().satisfies(halt -> {
                 assertThat(halt.shard()).isEqualTo(shard);
                 assertThat(halt.reason()).contains("cannot read ledger.checkpoint");
@@ -108,7 +108,7 @@ class UnusableStateTest {
         }
     }
 
-    private void restart(Node node) {
+    private void restart(SimulatedNode node) {
         node.noteWrongState();
         node.crash();
         node.start();

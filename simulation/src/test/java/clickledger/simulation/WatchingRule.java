@@ -5,7 +5,7 @@ import clickledger.core.fraud.Rule;
 import clickledger.core.fraud.RuleRequests;
 import clickledger.core.fraud.RuleTerms;
 import clickledger.core.model.BillingCalendar;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 
 /** A rule that voids one ad's clicks all through a schedule. */
@@ -43,7 +43,7 @@ record WatchingRule(Schedule schedule, long id) {
         all.rows().stream()
                 .map(Truth.Judged::item)
                 .filter(item ->
-                        item instanceof Verdict verdict && verdict.author().equals(rule.author()))
+                        item instanceof FraudVerdict verdict && verdict.author().equals(rule.author()))
                 .forEach(schedule.writers().sent::add);
         Schedule.Outcome outcome = schedule.audit(endMs);
         new ReaderAudit(inspector, all).checkRule(rule);

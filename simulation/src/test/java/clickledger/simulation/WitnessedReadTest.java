@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import clickledger.core.ledger.CountReads.Counts;
 import clickledger.core.model.Attempt;
 import clickledger.core.replica.ShardId;
-import clickledger.simulation.world.Node;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ class WitnessedReadTest {
             scheduler.runFor(2000);
         }
 
-        for (Node gateway : world.nodes()) {
+        for (SimulatedNode gateway : world.nodes()) {
             List<Long> tookMs = new ArrayList<>();
             // They overlap, so one that waited for another's round would be late.
             for (int i = 0; i < 20; i++) {
@@ -58,11 +58,12 @@ class WitnessedReadTest {
         for (int seed = 0; seed < 5; seed++) {
             start(seed, nodes);
             showClick("first", world.node(1));
-            Node leader = world.group(LEDGER).leaders().getFirst().node();
-            List<Node> rest = new ArrayList<>(world.nodes());
+            SimulatedNode leader = world.group(LEDGER).leaders().getFirst().node();
+            List<SimulatedNode> rest = new ArrayList<>(world.nodes());
             rest.remove(leader);
-            List<Node> minority = nodes == 3 ? List.of(leader) : List.of(leader, rest.remove(seed % rest.size()));
-            minority.forEach(Node::pause);
+            List<SimulatedNode> minority =
+                    nodes == 3 ? List.of(leader) : List.of(leader, rest.remove(seed % rest.size()));
+            minority.forEach(SimulatedNode::pause);
             if (cutOff) {
                 minority.forEach(one -> rest.forEach(other -> {
                     world.network().cut(one.id(), other.id());
@@ -74,7 +75,7 @@ class WitnessedReadTest {
             List<CompletableFuture<Counts>> reads =
                     new ArrayList<>(minority.stream().map(this::read).toList());
             scheduler.runFor(20);
-            minority.forEach(Node::resume);
+            minority.forEach(SimulatedNode::resume);
             for (int i = 0; i < 20; i++) {
                 minority.forEach(node -> reads.add(read(node)));
                 scheduler.runFor(5);
@@ -94,7 +95,7 @@ class WitnessedReadTest {
         writers = new Writers(world);
     }
 
-    private void showClick(String id, Node gateway) {
+    private void showClick(String id, SimulatedNode gateway) {
         long expected = writers.confirmed.size() + 1L;
         writers.sendAttempts(List.of(new Attempt(id, 1, 1, time.nowMs(), 1000, null)));
         long shown = 0;
@@ -106,7 +107,7 @@ class WitnessedReadTest {
         assertThat(shown).isEqualTo(expected);
     }
 
-    private CompletableFuture<Counts> read(Node gateway) {
+    private CompletableFuture<Counts> read(SimulatedNode gateway) {
         return readers.readCountsThrough(gateway, 1, 1);
     }
 

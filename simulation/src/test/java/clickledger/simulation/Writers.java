@@ -10,9 +10,9 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.ShardId;
@@ -45,7 +45,7 @@ final class Writers {
     private final Map<ShardId, Long> lastStampsMs = new HashMap<>();
 
     /** When a verdict's delivery got an answer by which it waits for nothing. */
-    private final Map<Verdict, Long> settledAtMs = new HashMap<>();
+    private final Map<FraudVerdict, Long> settledAtMs = new HashMap<>();
 
     private Supplier<Shards> gateways;
     private int unanswered;
@@ -70,7 +70,7 @@ final class Writers {
         send(attempts, this::numbered, some -> new StoreAttempts(AttemptRows.pack(some), some.size()));
     }
 
-    void sendVerdicts(List<Verdict> verdicts) {
+    void sendVerdicts(List<FraudVerdict> verdicts) {
         send(verdicts, this::numbered, StoreVerdicts::new);
     }
 
@@ -169,8 +169,8 @@ final class Writers {
                                 && sent.stream()
                                         .anyMatch(other -> other instanceof Attempt any && any.backfill() != null)
                                 && sent.stream()
-                                        .anyMatch(other -> other instanceof Verdict verdict
-                                                && verdict.action() == Verdict.Action.VOID
+                                        .anyMatch(other -> other instanceof FraudVerdict verdict
+                                                && verdict.action() == FraudVerdict.Action.VOID
                                                 && verdict.clickId().equals(attempt.clickId())
                                                 && settledAtMs.getOrDefault(verdict, Long.MAX_VALUE) >= sentAtMs),
                         Invariant.COUNTED_EXACTLY_ONCE,
@@ -178,7 +178,7 @@ final class Writers {
     }
 
     private void noteSettled(Object item) {
-        if (item instanceof Verdict verdict) {
+        if (item instanceof FraudVerdict verdict) {
             settledAtMs.put(verdict, world.scheduler().nowMs());
         }
     }
@@ -203,8 +203,8 @@ final class Writers {
                 of.backfill());
     }
 
-    private Verdict numbered(Verdict of) {
-        return new Verdict(
+    private FraudVerdict numbered(FraudVerdict of) {
+        return new FraudVerdict(
                 of.verdictId(),
                 of.clickId(),
                 of.action(),
@@ -220,7 +220,7 @@ final class Writers {
         return items.stream()
                 .collect(groupingBy(
                         item -> map.clickShardOf(
-                                item instanceof Attempt attempt ? attempt.clickId() : ((Verdict) item).clickId()),
+                                item instanceof Attempt attempt ? attempt.clickId() : ((FraudVerdict) item).clickId()),
                         LinkedHashMap::new,
                         toList()));
     }

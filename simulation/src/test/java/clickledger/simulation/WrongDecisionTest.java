@@ -18,7 +18,7 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ReplicaContext;
@@ -28,8 +28,8 @@ import clickledger.core.sealing.GetPeriod;
 import clickledger.core.sealing.Seal;
 import clickledger.simulation.world.Group;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
 import clickledger.simulation.world.Scheduler;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.testkit.BorderTraffic;
@@ -227,7 +227,7 @@ class WrongDecisionTest {
                 sealOf(period);
             }
             Seal seal = sealOf(sealedThrough);
-            for (Member member : world.group(SHARD).members()) {
+            for (SimulatedMember member : world.group(SHARD).members()) {
                 inspector.await(SHARD, member, new AfterCheck<>(sealedThrough, new ReadClickStatus()), _ -> true);
             }
             scheduler.runFor(5000);
@@ -252,13 +252,14 @@ class WrongDecisionTest {
 
         /** Voids every click once more and withdraws that, each time under the next leader. */
         private void laterVerdictsNeedNoCorrection(List<Attempt> clicks) {
-            for (Verdict.Action action : Verdict.Action.values()) {
-                Member leader = world.group(SHARD).on(action == Verdict.Action.VOID ? WRONG_NODE : 1 + seed % 3);
+            for (FraudVerdict.Action action : FraudVerdict.Action.values()) {
+                SimulatedMember leader =
+                        world.group(SHARD).on(action == FraudVerdict.Action.VOID ? WRONG_NODE : 1 + seed % 3);
                 inspector.askAsLeader(leader, new Search.ReadEnd());
                 inspector.ask(
                         SHARD,
                         new StoreVerdicts(clicks.stream()
-                                .map(click -> new Verdict(
+                                .map(click -> new FraudVerdict(
                                         "later-" + click.eventTimeMs(),
                                         click.clickId(),
                                         action,

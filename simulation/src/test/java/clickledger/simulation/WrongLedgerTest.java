@@ -9,8 +9,8 @@ import clickledger.core.ledger.store.RunStore;
 import clickledger.core.replica.Replica;
 import clickledger.core.replica.ShardId;
 import clickledger.simulation.world.Interposer;
-import clickledger.simulation.world.Member;
-import clickledger.simulation.world.Node;
+import clickledger.simulation.world.SimulatedMember;
+import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
 import clickledger.storage.runs.PackedRunStore;
 import java.util.List;
@@ -46,7 +46,7 @@ class WrongLedgerTest {
                 .isNotEmpty();
     }
 
-    private static Node sealWithoutItsStatement(int seed, boolean mustCompute) {
+    private static SimulatedNode sealWithoutItsStatement(int seed, boolean mustCompute) {
         AtomicInteger wrongNode = new AtomicInteger();
         Schedule schedule = new Schedule(seed, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
             Replica.Factory ledger = LedgerReplica.factory(
@@ -67,8 +67,8 @@ class WrongLedgerTest {
         if (mustCompute) {
             schedule.world().group(ShardId.ledger(0)).keepAllComputing();
         }
-        Node leader = schedule.world().group(ShardId.ledger(0)).members().stream()
-                .filter(Member::believesItLeads)
+        SimulatedNode leader = schedule.world().group(ShardId.ledger(0)).members().stream()
+                .filter(SimulatedMember::believesItLeads)
                 .findAny()
                 .orElseThrow()
                 .node();
@@ -99,7 +99,7 @@ class WrongLedgerTest {
                                     }
                                     world.get().nodes().stream()
                                             .filter(node -> node.id() == wrongNode)
-                                            .forEach(Node::noteMiscount);
+                                            .forEach(SimulatedNode::noteMiscount);
                                     Row flipped = new Row();
                                     flipped.set((Row) entry);
                                     flip.accept(flipped);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.host.HostReport;
 import clickledger.core.replica.Derived;
-import clickledger.simulation.world.Member;
+import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.World;
 import java.util.Arrays;
 import java.util.List;
@@ -125,7 +125,7 @@ class WrongStateTest {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private static List<String> mendsOf(Member member) {
+    private static List<String> mendsOf(SimulatedMember member) {
         return member.node().report().mends().stream()
                 .filter(mend -> mend.shard().equals(member.shard()))
                 .map(HostReport.Mended::kind)

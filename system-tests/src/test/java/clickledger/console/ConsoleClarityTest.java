@@ -1,6 +1,6 @@
 package clickledger.console;
 
-import static clickledger.console.History.with;
+import static clickledger.console.ConsoleDays.with;
 import static clickledger.console.TangledHistory.voidAt;
 import static clickledger.contract.Api.click;
 import static clickledger.contract.Api.verdict;

@@ -1,10 +1,10 @@
 package clickledger.console;
 
-import static clickledger.console.History.ACME;
-import static clickledger.console.History.GIANT;
-import static clickledger.console.History.GIANT_AD;
-import static clickledger.console.History.HOSTILE_REASON;
-import static clickledger.console.History.HOSTILE_SOURCE;
+import static clickledger.console.ConsoleDays.ACME;
+import static clickledger.console.ConsoleDays.GIANT;
+import static clickledger.console.ConsoleDays.GIANT_AD;
+import static clickledger.console.ConsoleDays.HOSTILE_REASON;
+import static clickledger.console.ConsoleDays.HOSTILE_SOURCE;
 import static clickledger.contract.Api.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +41,8 @@ class ConsoleTest {
     @BeforeAll
     static void start() throws IOException {
         browser = new Browser(directory);
-        cluster = new ManualCluster(directory.resolve("cluster"), History.START, History.SETTINGS);
-        History.play(cluster);
+        cluster = new ManualCluster(directory.resolve("cluster"), ConsoleDays.START, ConsoleDays.SETTINGS);
+        ConsoleDays.play(cluster);
     }
 
     @BeforeEach
@@ -275,8 +275,8 @@ class ConsoleTest {
         cluster.store(
                 "/v1/clicks",
                 IntStream.range(0, 5)
-                        .mapToObj(i ->
-                                History.with(click("r" + i, 23, 1, time, 100_000), "source", i < 3 ? "<b>farm" : "ok"))
+                        .mapToObj(i -> ConsoleDays.with(
+                                click("r" + i, 23, 1, time, 100_000), "source", i < 3 ? "<b>farm" : "ok"))
                         .toList());
         cluster.publish();
         signInAs("fraud");
@@ -385,7 +385,7 @@ class ConsoleTest {
     private static String signIn(Map<String, Object> rights) {
         tokens++;
         String token = cluster.node(1)
-                .post("/v1/tokens", History.with(rights, "name", "user-" + tokens))
+                .post("/v1/tokens", ConsoleDays.with(rights, "name", "user-" + tokens))
                 .json()
                 .required("token")
                 .asString();

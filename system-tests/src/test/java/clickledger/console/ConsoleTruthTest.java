@@ -1,6 +1,6 @@
 package clickledger.console;
 
-import static clickledger.console.History.with;
+import static clickledger.console.ConsoleDays.with;
 import static clickledger.console.TangledHistory.NOON;
 import static clickledger.console.TangledHistory.voidAt;
 import static clickledger.contract.Api.click;
@@ -53,7 +53,7 @@ class ConsoleTruthTest {
     @BeforeAll
     static void start() throws IOException {
         browser = new Browser(directory);
-        cluster = new ManualCluster(directory.resolve("cluster"), TangledHistory.START, History.SETTINGS);
+        cluster = new ManualCluster(directory.resolve("cluster"), TangledHistory.START, ConsoleDays.SETTINGS);
         TangledHistory.play(cluster);
     }
 

@@ -1,8 +1,8 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 class BadLinkTest {
     @Test
     void everyNodeServesAndTheDaySealsWhileALinkIsCut() throws Exception {
-        new Scenario("cut-link", 211).check(trial -> {
+        new TrialCluster("cut-link", 211).check(trial -> {
             trial.machines.cutLink(1, 2);
             trial.machines.cutLink(2, 1);
             awaitHealthWith(trial, 1, "1 to 2 through 3", "2 to 1 through 3");
@@ -36,7 +36,7 @@ class BadLinkTest {
     /** The second cut breaks the detour of the first, whose link has healed by then. */
     @Test
     void routesFollowAOneWayCutThatMoves() throws Exception {
-        new Scenario("moving-cut", 212).check(trial -> {
+        new TrialCluster("moving-cut", 212).check(trial -> {
             trial.machines.cutLink(1, 2);
             awaitHealthWith(trial, 3, "1 to 2 through 3", "2 to 1 through 3");
             trial.expectService(1, 2, 3);
@@ -47,7 +47,7 @@ class BadLinkTest {
             trial.expectService(1, 2, 3);
 
             trial.machines.kill(3);
-            Patience.until(
+            RecoveryWait.until(
                     "the node behind the relay is down",
                     () -> health(trial, 1).at("/nodes/2/state").stringValue().equals("down"));
             trial.expectService(1, 2);
@@ -56,7 +56,7 @@ class BadLinkTest {
     }
 
     private static void awaitHealthWith(Trial trial, int node, String... badLinks) {
-        Patience.until("all is well, but for the links " + List.of(badLinks), () -> {
+        RecoveryWait.until("all is well, but for the links " + List.of(badLinks), () -> {
             JsonNode health = health(trial, node);
             return health.get("healthy").booleanValue()
                     && health.get("nodes").valueStream().noneMatch(any -> any.hasNonNull("avoided"))
@@ -69,6 +69,6 @@ class BadLinkTest {
     }
 
     private static JsonNode health(Trial trial, int node) {
-        return Patience.answer("the health", () -> trial.endpoint(node).get("/v1/health"));
+        return RecoveryWait.answer("the health", () -> trial.endpoint(node).get("/v1/health"));
     }
 }

@@ -2,10 +2,10 @@ package clickledger.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.faults.checks.Rule;
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.checks.CheckedRule;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
@@ -20,33 +20,33 @@ class ChecksCatchBugsTest {
     @Test
     void bugsPlantedInRealNodesBreakEveryPromise() throws Exception {
         Trial.Result result =
-                new Scenario("planted-bugs", 801).withPlantedBugs().observe(ChecksCatchBugsTest::calmDay);
+                new TrialCluster("planted-bugs", 801).withPlantedBugs().observe(ChecksCatchBugsTest::calmDay);
 
         assertThat(result.findings().broken())
                 .contains(
-                        Rule.CONFIRMED_IS_ARCHIVED,
-                        Rule.NO_ADJUSTMENT_IS_NEEDED,
-                        Rule.INVOICES_ARE_GAPLESS,
-                        Rule.ENTRY_NEVER_CHANGES,
-                        Rule.ENTRIES_EQUAL_RECOUNT,
-                        Rule.REVISION_NEVER_GOES_BACK,
-                        Rule.WATERMARK_NEVER_GOES_BACK,
-                        Rule.DUPLICATE_NEVER_SHOWS,
-                        Rule.REFUSED_IS_NOT_STORED);
+                        CheckedRule.CONFIRMED_IS_ARCHIVED,
+                        CheckedRule.NO_ADJUSTMENT_IS_NEEDED,
+                        CheckedRule.INVOICES_ARE_GAPLESS,
+                        CheckedRule.ENTRY_NEVER_CHANGES,
+                        CheckedRule.ENTRIES_EQUAL_RECOUNT,
+                        CheckedRule.REVISION_NEVER_GOES_BACK,
+                        CheckedRule.WATERMARK_NEVER_GOES_BACK,
+                        CheckedRule.DUPLICATE_NEVER_SHOWS,
+                        CheckedRule.REFUSED_IS_NOT_STORED);
     }
 
     @Test
     void oneForgeryInASoundHistoryBreaksEachRule() throws Exception {
-        Trial.Result sound = new Scenario("forgeries", 802).check(ChecksCatchBugsTest::calmDay);
+        Trial.Result sound = new TrialCluster("forgeries", 802).check(ChecksCatchBugsTest::calmDay);
 
-        Set<Rule> missed = EnumSet.allOf(Rule.class);
+        Set<CheckedRule> missed = EnumSet.allOf(CheckedRule.class);
         missed.removeIf(
                 rule -> new Forger(sound).breaking(rule).findings().broken().contains(rule));
         assertThat(missed).isEmpty();
     }
 
     private static void calmDay(Trial trial) {
-        Patience.hold(8000);
+        RecoveryWait.hold(8000);
         trial.clients.awaitSealed(trial.cut());
     }
 }

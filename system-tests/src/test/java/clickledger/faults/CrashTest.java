@@ -1,7 +1,7 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
+import clickledger.faults.rig.TrialCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class CrashTest {
     @Test
     void eachNodeIsKilledAndEachIsPaused() throws Exception {
-        new Scenario("kill-and-pause", 101).check(trial -> {
+        new TrialCluster("kill-and-pause", 101).check(trial -> {
             for (int node : trial.machines.all()) {
                 trial.machines.kill(node);
                 trial.expectService(trial.machines.allBut(node));
@@ -20,7 +20,7 @@ class CrashTest {
 
                 trial.machines.pause(node);
                 trial.expectService(trial.machines.allBut(node));
-                Patience.hold(2000);
+                RecoveryWait.hold(2000);
                 trial.machines.resume(node);
                 trial.recover();
             }
@@ -29,7 +29,7 @@ class CrashTest {
 
     @Test
     void allNodesAreKilledAtOnceAndAnyMajorityResumesAlone() throws Exception {
-        new Scenario("kill-all", 102).check(trial -> {
+        new TrialCluster("kill-all", 102).check(trial -> {
             for (int last : trial.machines.all()) {
                 trial.machines.kill(trial.machines.all());
                 trial.machines.start(trial.machines.allBut(last));
@@ -42,7 +42,7 @@ class CrashTest {
     /** By the end no disk that the cluster started with is left. */
     @Test
     void fiveNodesServeWithTwoDestroyed() throws Exception {
-        new Scenario("five-nodes", 103).nodes(5).check(trial -> {
+        new TrialCluster("five-nodes", 103).nodes(5).check(trial -> {
             for (int[] pair : new int[][] {{1, 2}, {3, 5}, {4, 1}}) {
                 trial.machines.destroy(pair);
                 trial.expectService(trial.machines.allBut(pair));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import clickledger.faults.clients.Auditor;
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Disks;
-import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.SmallDisk;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ class DamagedDiskTest {
 
     @Test
     void bitsFlipInLogsAndVotes() throws Exception {
-        new Scenario("flipped-log", 401).check(trial -> {
+        new TrialCluster("flipped-log", 401).check(trial -> {
             flipWhileDown(trial, 1, ".*/log_.*");
             flipWhileDown(trial, 2, ".*/raft-meta.*");
             flipWhileDown(trial, 3, ".*/log_.*");
@@ -36,7 +36,7 @@ class DamagedDiskTest {
 
     @Test
     void bitsFlipInIndexesCheckpointsAndAllElse() throws Exception {
-        new Scenario("flipped-files", 402).check(trial -> {
+        new TrialCluster("flipped-files", 402).check(trial -> {
             trial.clients.awaitSealed(trial.cut());
             flipWhileDown(trial, 1, "click-.*/ids-.*");
             flipWhileDown(trial, 2, ".*/checkpoint");
@@ -48,7 +48,7 @@ class DamagedDiskTest {
     /** Two of the three copies of every archive file rot under running nodes, just before a recount reads them. */
     @Test
     void aRottenArchiveIsRepairedAndSealedRight() throws Exception {
-        new Scenario("flipped-archive", 403).check(trial -> {
+        new TrialCluster("flipped-archive", 403).check(trial -> {
             trial.clients.awaitSealed(trial.cut());
             trial.expectService(1, 2, 3);
             Path sound = trial.machines.node(3).dataDir();
@@ -62,12 +62,12 @@ class DamagedDiskTest {
                     .flatMap(disk -> files.stream().map(disk::resolve))
                     .toList();
             for (Path copy : copies) {
-                Patience.until(copy + " is there", () -> Files.exists(copy));
+                RecoveryWait.until(copy + " is there", () -> Files.exists(copy));
                 trial.note("flip " + Disks.flipBit(copy, trial.random));
             }
             trial.clients.awaitSealed(trial.cut());
             for (Path copy : copies) {
-                Patience.until(
+                RecoveryWait.until(
                         copy + " is repaired",
                         () -> copy.toString()
                                 .endsWith(
@@ -78,7 +78,7 @@ class DamagedDiskTest {
 
     @Test
     void atTheReserveClicksAreRefusedAndThePeriodIsStillSealed() throws Exception {
-        new Scenario("disk-reserve", 404).check(trial -> {
+        new TrialCluster("disk-reserve", 404).check(trial -> {
             restartWithReserve(trial, "1000000g");
             trial.clients.awaitRefusals(1, 2, 3);
             LocalDate period = trial.cut();
@@ -92,7 +92,7 @@ class DamagedDiskTest {
     @Test
     void realDisksFillToTheReserveAndThenToTheLastByte(@TempDir Path probe) throws Exception {
         assumeTrue(SmallDisk.isPossible(probe), "this machine allows no unprivileged mount namespace");
-        new Scenario("disk-full", 405).onSmallDisks(256).check(trial -> {
+        new TrialCluster("disk-full", 405).onSmallDisks(256).check(trial -> {
             for (int node : trial.machines.all()) {
                 trial.machines.smallDisk(node).fill(48 << 20);
             }
@@ -102,14 +102,14 @@ class DamagedDiskTest {
             freeRoom(trial, 1, 2, 3);
 
             trial.machines.smallDisk(1).fill(0);
-            Patience.hold(5000);
+            RecoveryWait.hold(5000);
             freeRoom(trial, 1);
 
             for (int node : trial.machines.all()) {
                 trial.machines.smallDisk(node).fill(0);
             }
             trial.cut();
-            Patience.hold(5000);
+            RecoveryWait.hold(5000);
             freeRoom(trial, 1, 2, 3);
         });
     }

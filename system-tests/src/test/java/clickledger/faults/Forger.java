@@ -1,23 +1,23 @@
 package clickledger.faults;
 
-import clickledger.faults.checks.Rule;
+import clickledger.faults.checks.CheckedRule;
+import clickledger.faults.history.AdWindow;
 import clickledger.faults.history.Aftermath;
 import clickledger.faults.history.Aftermath.ShardExtent;
 import clickledger.faults.history.Aftermath.Statement;
-import clickledger.faults.history.Entry;
-import clickledger.faults.history.Event;
-import clickledger.faults.history.Event.CountsRead;
-import clickledger.faults.history.Event.InvoiceRead;
-import clickledger.faults.history.Event.LedgerRead;
-import clickledger.faults.history.Event.PeriodRead;
-import clickledger.faults.history.Event.Shown;
-import clickledger.faults.history.Event.Write;
+import clickledger.faults.history.ClientHistory;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.History;
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Outcome;
-import clickledger.faults.history.Row;
-import clickledger.faults.history.Window;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.HistoryEvent.CountsRead;
+import clickledger.faults.history.HistoryEvent.InvoiceRead;
+import clickledger.faults.history.HistoryEvent.LedgerRead;
+import clickledger.faults.history.HistoryEvent.PeriodRead;
+import clickledger.faults.history.HistoryEvent.Shown;
+import clickledger.faults.history.HistoryEvent.Write;
+import clickledger.faults.history.SeenEntry;
+import clickledger.faults.history.SeenOutcome;
+import clickledger.faults.history.SeenRow;
+import clickledger.faults.history.SentItem;
 import clickledger.faults.rig.Trial;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -35,8 +35,8 @@ final class Forger {
     private static final Figures ONE_MICRO = new Figures(0, 0, 1);
 
     private final Trial.Result sound;
-    private final List<Event> events;
-    private final List<Row> rows;
+    private final List<HistoryEvent> events;
+    private final List<SeenRow> rows;
     private final List<ShardExtent> extents;
     private final List<Statement> statements;
 
@@ -54,29 +54,30 @@ final class Forger {
         statements = new ArrayList<>(sound.aftermath().statements());
         write = last(
                 Write.class,
-                w -> w.items().getFirst() instanceof Item.Click && w.outcomes().getFirst() == Outcome.CONFIRMED);
-        counts = last(CountsRead.class, read -> read.ad() != Window.ALL_ADS);
+                w -> w.items().getFirst() instanceof SentItem.Click
+                        && w.outcomes().getFirst() == SeenOutcome.CONFIRMED);
+        counts = last(CountsRead.class, read -> read.ad() != AdWindow.ALL_ADS);
         ledger = last(LedgerRead.class, _ -> true);
         period = last(PeriodRead.class, read -> read.seal() != null);
         invoice = last(InvoiceRead.class, read -> read.invoice() != null);
     }
 
-    Trial.Result breaking(Rule rule) {
+    Trial.Result breaking(CheckedRule rule) {
         forgery(rule).run();
         return new Trial.Result(
-                new History(sound.history().billing(), events),
+                new ClientHistory(sound.history().billing(), events),
                 new Aftermath(sound.aftermath().settledNs(), rows, extents, statements));
     }
 
-    private Runnable forgery(Rule rule) {
+    private Runnable forgery(CheckedRule rule) {
         return switch (rule) {
             case CONFIRMED_IS_ARCHIVED -> () -> rows.removeIf(row -> row.tag().equals(Write.tag(write.number(), 0)));
             case ARCHIVE_IS_WHOLE ->
                 () -> extents.set(
                         0, with(extents.getFirst(), "rows", extents.getFirst().rows() - 1));
             case STAMP_IS_TRUE -> () -> swap(write, with(write, "latestMs", write.earliestMs() - 1));
-            case ANSWER_FITS_STAMP -> () -> answerAll(Outcome.REJECTED);
-            case REFUSED_IS_NOT_STORED -> () -> answerAll(Outcome.UNAVAILABLE);
+            case ANSWER_FITS_STAMP -> () -> answerAll(SeenOutcome.REJECTED);
+            case REFUSED_IS_NOT_STORED -> () -> answerAll(SeenOutcome.UNAVAILABLE);
             case ONLY_SENT_IS_STORED -> () -> events.remove(write);
             case EACH_CLICK_COUNTS_ONCE, FIGURE_IS_IN_THE_LEDGER -> () -> show(ONE_MICRO);
             case DUPLICATE_NEVER_SHOWS -> () -> show(ONE_CLICK);
@@ -104,18 +105,18 @@ final class Forger {
             case INVOICES_ARE_GAPLESS ->
                 () -> statements.set(0, with(statements.getFirst(), "invoiceNumbers", List.of(1L, 3L)));
             case OUTAGE_SERVES_NOTHING ->
-                () -> events.add(new Event.Outage(
+                () -> events.add(new HistoryEvent.Outage(
                         write.span().beganNs() - 1,
                         write.span().endedNs() + 1,
                         Set.of(write.span().node()),
                         true));
             case STALL_DELAYS_THE_SEAL ->
-                () -> events.add(new Event.Stall(period.span().endedNs() + 1, period.period()));
-            case ANSWERS_ARE_AS_DOCUMENTED -> () -> events.add(new Event.Malformed(write.span(), "500"));
+                () -> events.add(new HistoryEvent.Stall(period.span().endedNs() + 1, period.period()));
+            case ANSWERS_ARE_AS_DOCUMENTED -> () -> events.add(new HistoryEvent.Malformed(write.span(), "500"));
         };
     }
 
-    private void answerAll(Outcome outcome) {
+    private void answerAll(SeenOutcome outcome) {
         swap(write, with(write, "outcomes", Collections.nCopies(write.items().size(), outcome)));
     }
 
@@ -127,7 +128,7 @@ final class Forger {
         swap(counts, with(counts, "windows", withFirst(counts.windows(), edit)));
     }
 
-    private void editEntry(UnaryOperator<Entry> edit) {
+    private void editEntry(UnaryOperator<SeenEntry> edit) {
         swap(ledger, with(ledger, "entries", withFirst(ledger.entries(), edit)));
     }
 
@@ -146,11 +147,11 @@ final class Forger {
                 : event);
     }
 
-    private void swap(Event real, Event forged) {
+    private void swap(HistoryEvent real, HistoryEvent forged) {
         events.set(events.lastIndexOf(real), forged);
     }
 
-    private <T extends Event> T last(Class<T> kind, Predicate<T> fits) {
+    private <T extends HistoryEvent> T last(Class<T> kind, Predicate<T> fits) {
         return sound.history().all(kind).reversed().stream()
                 .filter(fits)
                 .findFirst()

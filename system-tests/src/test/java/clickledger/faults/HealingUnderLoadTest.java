@@ -2,9 +2,9 @@ package clickledger.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Tag;
@@ -16,11 +16,11 @@ import tools.jackson.databind.JsonNode;
 class HealingUnderLoadTest {
     @Test
     void aDeadNodesReplicasMoveSoThatASecondMayDieAndTheFirstIsResumedWhenItReturns() throws Exception {
-        new Scenario("heal", 911).nodes(4).set("heal.after", "10s").check(trial -> {
+        new TrialCluster("heal", 911).nodes(4).set("heal.after", "10s").check(trial -> {
             trial.clients.awaitSealed(trial.cut());
             trial.machines.kill(1);
 
-            Patience.until("all is well without node 1", () -> {
+            RecoveryWait.until("all is well without node 1", () -> {
                 JsonNode health = trial.endpoint(2).get("/v1/health");
                 return health.required("healthy").asBoolean()
                         && health.at("/healing/0").asString("").contains("node 1 is lost, and its replicas are on");
@@ -32,7 +32,7 @@ class HealingUnderLoadTest {
             trial.expectService(3, 4);
             trial.machines.start(1, 2);
 
-            Patience.until(
+            RecoveryWait.until(
                     "node 1 has replicas again",
                     () -> dutyOfFirst(trial).equals("active")
                             && trial.endpoint(3)
@@ -46,7 +46,7 @@ class HealingUnderLoadTest {
     }
 
     private static String dutyOfFirst(Trial trial) {
-        return Patience.answer("the nodes", () -> trial.endpoint(3).get("/v1/nodes"))
+        return RecoveryWait.answer("the nodes", () -> trial.endpoint(3).get("/v1/nodes"))
                 .at("/nodes/0/duty")
                 .stringValue();
     }

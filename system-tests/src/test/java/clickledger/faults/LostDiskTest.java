@@ -1,9 +1,9 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Disks;
-import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -21,7 +21,7 @@ class LostDiskTest {
 
     @Test
     void everyDiskIsEmptiedOrPutBackInTurn() throws Exception {
-        new Scenario("emptied-and-old", 301).check(trial -> {
+        new TrialCluster("emptied-and-old", 301).check(trial -> {
             for (int node : trial.machines.all()) {
                 Path old = copy(trial, node, trial.machines.node(node).dataDir());
                 trial.machines.kill(node);
@@ -36,7 +36,7 @@ class LostDiskTest {
 
     @Test
     void oneStartOfAllNodesWithoutTheirVolumesLosesNothing() throws Exception {
-        new Scenario("unmounted", 307).check(trial -> {
+        new TrialCluster("unmounted", 307).check(trial -> {
             trial.machines.kill(A, B, C);
             for (int node : trial.machines.all()) {
                 Disks.mirror(trial.machines.node(node).dataDir(), trial.scratch("volume-" + node));
@@ -60,7 +60,7 @@ class LostDiskTest {
 
     @Test
     void anEmptiedNodeMakesNoMajorityWithOneThatLags() throws Exception {
-        new Scenario("hard-case-emptied", 302).check(trial -> {
+        new TrialCluster("hard-case-emptied", 302).check(trial -> {
             confirmWithoutC(trial);
             trial.machines.destroy(B);
             expectNoMajorityOfBAndC(trial);
@@ -70,7 +70,7 @@ class LostDiskTest {
     /** The copy is newer than all that C knows, so only the mark beside B's configuration gives it away. */
     @Test
     void anOldDiskMakesNoMajorityWithANodeThatLags() throws Exception {
-        new Scenario("hard-case-old", 303).check(trial -> {
+        new TrialCluster("hard-case-old", 303).check(trial -> {
             confirmWithoutC(trial);
             Path old = copy(trial, B, trial.machines.node(B).dataDir());
             trial.clients.awaitEntriesInEveryShard(trial.endpoint(A));
@@ -84,7 +84,7 @@ class LostDiskTest {
     /** The copy is of a running node, and lacks only its last moments. A replica that lacked nothing could serve. */
     @Test
     void aBarelyOldDiskMakesNoMajorityWithANodeThatLags() throws Exception {
-        new Scenario("hard-case-barely-old", 305).check(trial -> {
+        new TrialCluster("hard-case-barely-old", 305).check(trial -> {
             confirmWithoutC(trial);
             Path old = trial.scratch("old");
             trial.machines.pause(B);
@@ -101,7 +101,7 @@ class LostDiskTest {
     /** The configuration is put back too, so only C's copy of the mark gives it away. */
     @Test
     void anOldImageOfAWholeMachineMakesNoMajorityWithANodeThatLags() throws Exception {
-        new Scenario("hard-case-image", 304).check(trial -> {
+        new TrialCluster("hard-case-image", 304).check(trial -> {
             putBackAnImageOfB(trial);
             expectNoMajorityOfBAndC(trial);
         });
@@ -110,12 +110,12 @@ class LostDiskTest {
     /** B has started, and found nobody to ask about its disk, before C is there. */
     @Test
     void anOldImageThatStartsFirstMakesNoMajorityWithANodeThatLags() throws Exception {
-        new Scenario("hard-case-image-first", 306).check(trial -> {
+        new TrialCluster("hard-case-image-first", 306).check(trial -> {
             putBackAnImageOfB(trial);
             trial.machines.isolate(A);
             trial.machines.start(B);
             trial.shards(B);
-            Patience.hold(5000);
+            RecoveryWait.hold(5000);
             expectNoMajorityOfBAndC(trial);
         });
     }
@@ -124,7 +124,7 @@ class LostDiskTest {
         Path machine = trial.machines.node(B).directory();
         Path old = copy(trial, B, machine);
         trial.recover();
-        Patience.hold(3000);
+        RecoveryWait.hold(3000);
         confirmWithoutC(trial);
         trial.machines.kill(B);
         Disks.mirror(old.resolve("data"), machine.resolve("data"));

@@ -1,8 +1,8 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class MembershipUnderFaultsTest {
     @Test
     void aClusterGrowsToFiveReplicasThroughCrashes() throws Exception {
-        new Scenario("grow", 901).check(trial -> {
+        new TrialCluster("grow", 901).check(trial -> {
             trial.clients.awaitSealed(trial.cut());
             int fourth = add(trial);
             soon(trial);
@@ -41,7 +41,7 @@ class MembershipUnderFaultsTest {
 
     @Test
     void aLiveAndADeadNodeAreReplacedThroughPartitions() throws Exception {
-        new Scenario("replace", 902).check(trial -> {
+        new TrialCluster("replace", 902).check(trial -> {
             int fourth = add(trial);
             trial.machines.awaitReady(fourth);
             trial.changeNodes(2, "/v1/nodes/1/duty", "{\"duty\": \"leaving\"}");
@@ -49,7 +49,7 @@ class MembershipUnderFaultsTest {
             soon(trial);
             trial.machines.isolate(2);
             trial.cut();
-            Patience.hold(4000);
+            RecoveryWait.hold(4000);
             trial.machines.heal();
             awaitSettled(trial, 2);
             trial.machines.retire(1);
@@ -62,7 +62,7 @@ class MembershipUnderFaultsTest {
             trial.changeNodes(3, "/v1/nodes/2/duty", "{\"duty\": \"leaving\"}");
             soon(trial);
             trial.machines.pause(3);
-            Patience.hold(4000);
+            RecoveryWait.hold(4000);
             trial.machines.resume(3);
             awaitSettled(trial, 3);
         });
@@ -70,7 +70,7 @@ class MembershipUnderFaultsTest {
 
     @Test
     void aClusterGrowsInNodesAndShardsThroughFaultsAndACut() throws Exception {
-        new Scenario("grow-shards", 903).set("shards", "2").check(trial -> {
+        new TrialCluster("grow-shards", 903).set("shards", "2").check(trial -> {
             int fourth = add(trial);
             add(trial);
             trial.changeNodes(2, "/v1/shards", "{\"click_shards\": 6}");
@@ -83,12 +83,12 @@ class MembershipUnderFaultsTest {
             awaitClickShards(trial, 4);
             trial.machines.isolate(3);
             trial.cut();
-            Patience.hold(3000);
+            RecoveryWait.hold(3000);
             trial.machines.heal();
 
             awaitClickShards(trial, 5);
             trial.machines.pause(1);
-            Patience.hold(3000);
+            RecoveryWait.hold(3000);
             trial.machines.resume(1);
 
             awaitClickShards(trial, 6);
@@ -103,7 +103,7 @@ class MembershipUnderFaultsTest {
 
     /** Returns at some step of the next hand-over, if one is wanted. */
     private static void awaitClickShards(Trial trial, int count) {
-        Patience.until(
+        RecoveryWait.until(
                 "there are " + count + " click shards",
                 () -> trial.endpoint(2)
                                 .get("/v1/nodes")
@@ -124,11 +124,11 @@ class MembershipUnderFaultsTest {
     }
 
     private static void soon(Trial trial) {
-        Patience.hold(trial.random.nextInt(1500));
+        RecoveryWait.hold(trial.random.nextInt(1500));
     }
 
     private static void awaitSettled(Trial trial, int node) {
-        Patience.until(
+        RecoveryWait.until(
                 "every replica is in its place",
                 () -> trial.endpoint(node).get("/v1/nodes").required("settled").asBoolean());
         trial.note("settled");

@@ -1,7 +1,7 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
+import clickledger.faults.rig.TrialCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class PartitionTest {
     @Test
     void aCutOffNodeServesNothingWhileTheRestGoOn() throws Exception {
-        new Scenario("two-way", 201).check(trial -> {
+        new TrialCluster("two-way", 201).check(trial -> {
             for (int node : trial.machines.all()) {
                 trial.machines.isolate(node);
                 trial.expectOutage(node);
@@ -28,7 +28,7 @@ class PartitionTest {
     /** A deaf leader's entries are stored without its knowing; a mute one hears of its successor. */
     @Test
     void aNodeIsDeafOrMuteOrLacksOneLink() throws Exception {
-        new Scenario("one-way", 202).check(trial -> {
+        new TrialCluster("one-way", 202).check(trial -> {
             for (int node : new int[] {1, 2}) {
                 int[] others = trial.machines.allBut(node);
                 trial.machines.cut(others, new int[] {node});
@@ -43,18 +43,18 @@ class PartitionTest {
             }
             trial.machines.cut(new int[] {1}, new int[] {3});
             trial.machines.cut(new int[] {3}, new int[] {1});
-            Patience.hold(5000);
+            RecoveryWait.hold(5000);
             trial.expectService(2);
         });
     }
 
     @Test
     void anOverloadedNodeRefusesOnlyWhatItDoesNotStore() throws Exception {
-        new Scenario("overload", 203).check(trial -> {
+        new TrialCluster("overload", 203).check(trial -> {
             // With its peers silent, a node's queues can only fill.
             trial.machines.pause(2);
             trial.machines.pause(3);
-            Patience.until(
+            RecoveryWait.until(
                     "an overload", () -> trial.clients.flood(1, 24, 4000, 0) || trial.clients.flood(1, 24, 500, 8000));
             trial.machines.resume(2);
             trial.machines.resume(3);

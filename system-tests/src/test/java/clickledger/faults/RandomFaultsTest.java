@@ -1,9 +1,9 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Machines;
-import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,12 +21,12 @@ class RandomFaultsTest {
     @Test
     void faultsPileUp() throws Exception {
         long seed = Long.getLong("faults.seed", 701);
-        new Scenario("random-" + seed, seed).check(trial -> {
+        new TrialCluster("random-" + seed, seed).check(trial -> {
             Set<Integer> paused = new HashSet<>();
             int losesDisk = 1 + trial.random.nextInt(3);
             for (int step = 0; step < STEPS; step++) {
                 strike(trial, paused, losesDisk);
-                Patience.hold(trial.random.nextInt(3000));
+                RecoveryWait.hold(trial.random.nextInt(3000));
             }
             repair(trial.machines, paused);
         });

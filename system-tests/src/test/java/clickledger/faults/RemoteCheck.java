@@ -1,13 +1,13 @@
 package clickledger.faults;
 
 import clickledger.cluster.net.Certificates;
-import clickledger.faults.checks.Findings;
+import clickledger.faults.checks.BrokenRules;
 import clickledger.faults.clients.Endpoint;
-import clickledger.faults.clients.Patience;
 import clickledger.faults.clients.Recorder;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.clients.WallTime;
 import clickledger.faults.history.Aftermath;
-import clickledger.faults.history.Billing;
+import clickledger.faults.history.ModelCalendar;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -32,22 +32,22 @@ public final class RemoteCheck {
         Path out = Files.createDirectories(Path.of(arguments[3]));
         Endpoint first = endpoints.getFirst();
         JsonNode settings =
-                Patience.answer("a status", () -> first.get("/v1/status")).required("billing");
-        Billing billing = new Billing(
+                RecoveryWait.answer("a status", () -> first.get("/v1/status")).required("billing");
+        ModelCalendar billing = new ModelCalendar(
                 ZoneId.of(settings.get("zone").asString()),
                 settings.get("grace_ms").asLong());
         WallTime time = new WallTime(shiftMs -> awaitSeal(first, billing, System.currentTimeMillis() + shiftMs));
-        Findings findings;
+        BrokenRules findings;
         try (Recorder clients = new Recorder(Long.parseLong(arguments[1]), billing, time)) {
             endpoints.forEach(clients::attach);
             try {
-                Patience.hold(1000 * Long.parseLong(arguments[2]));
+                RecoveryWait.hold(1000 * Long.parseLong(arguments[2]));
                 clients.history().timeline().forEach(System.out::println);
                 Aftermath aftermath = clients.settle(out.resolve("archive"));
                 System.out.println(clients.history().summary());
                 aftermath.extents().forEach(System.out::println);
                 aftermath.statements().forEach(day -> System.out.println(day.period() + " " + day.invoiced()));
-                findings = Findings.of(clients.history(), aftermath);
+                findings = BrokenRules.of(clients.history(), aftermath);
                 System.out.println("seed " + arguments[1] + ": " + findings);
             } finally {
                 clients.history().save(out.resolve("history.txt.gz"));
@@ -57,7 +57,7 @@ public final class RemoteCheck {
     }
 
     /** Waits with no limit, since the cut may be hours away. */
-    private static void awaitSeal(Endpoint endpoint, Billing billing, long cutMs) {
+    private static void awaitSeal(Endpoint endpoint, ModelCalendar billing, long cutMs) {
         String path = "/v1/periods/"
                 + billing.period(cutMs - billing.graceMs() - Duration.ofHours(1).toMillis());
         System.out.println("waiting for the seal after " + Instant.ofEpochMilli(cutMs)
@@ -71,7 +71,7 @@ public final class RemoteCheck {
             } catch (IOException _) {
                 // The period has not begun, or the node is away.
             }
-            Patience.hold(1000);
+            RecoveryWait.hold(1000);
         }
     }
 

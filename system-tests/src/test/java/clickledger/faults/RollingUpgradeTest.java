@@ -3,9 +3,9 @@ package clickledger.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.io.FormatVersion;
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import clickledger.support.Command;
 import clickledger.support.Release;
 import clickledger.support.StartsFirst;
@@ -29,7 +29,7 @@ class RollingUpgradeTest {
 
     @Test
     void anUpgradedClusterDoublesItsClickShardsThroughCrashesAndACut() throws Exception {
-        new Scenario("upgrade-and-grow-" + LAST.number, 905)
+        new TrialCluster("upgrade-and-grow-" + LAST.number, 905)
                 .createdBy(LAST.built())
                 .check(trial -> {
                     for (int node : trial.machines.all()) {
@@ -39,7 +39,7 @@ class RollingUpgradeTest {
                     cli(trial, "nodes shards 6 --no-wait").succeeded();
 
                     awaitClickShards(trial, 4);
-                    Patience.hold(trial.random.nextInt(1500));
+                    RecoveryWait.hold(trial.random.nextInt(1500));
                     trial.machines.kill(trial.machines.all());
                     trial.recover(trial.machines.all());
                     trial.cut();
@@ -57,7 +57,7 @@ class RollingUpgradeTest {
 
     @Test
     void nodesGoForwardAndBackOneAtATime() throws Exception {
-        new Scenario("upgrade-and-back-" + LAST.number, 901)
+        new TrialCluster("upgrade-and-back-" + LAST.number, 901)
                 .createdBy(LAST.built())
                 .check(trial -> {
                     restartOn(trial, 1, null);
@@ -93,7 +93,7 @@ class RollingUpgradeTest {
 
     @Test
     void afterTheFinishNoNodeGoesBack() throws Exception {
-        new Scenario("upgrade-for-good-" + LAST.number, 902)
+        new TrialCluster("upgrade-for-good-" + LAST.number, 902)
                 .createdBy(LAST.built())
                 .check(trial -> {
                     restartOn(trial, 1, null);
@@ -117,7 +117,7 @@ class RollingUpgradeTest {
                     trial.machines.stop(1);
                     trial.machines.install(1, LAST);
                     trial.machines.start(1);
-                    Patience.until(
+                    RecoveryWait.until(
                             "the last release has left",
                             () -> trial.machines.node(1).process().isEmpty());
                     assertThat(trial.machines.node(1).logFile()).content().contains("has finished an upgrade");
@@ -150,7 +150,7 @@ class RollingUpgradeTest {
     }
 
     private static void awaitClickShards(Trial trial, int shards) {
-        Patience.until(
+        RecoveryWait.until(
                 "there are " + shards + " click shards",
                 () -> trial.endpoint(2)
                                 .get("/v1/nodes")

@@ -1,9 +1,9 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.history.Event;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
+import clickledger.faults.history.HistoryEvent;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 class SealUnderFaultsTest {
     @Test
     void crashesDuringAndJustAfterASeal() throws Exception {
-        new Scenario("seal-crashes", 601).check(trial -> {
+        new TrialCluster("seal-crashes", 601).check(trial -> {
             int leader = leaderOfControl(trial);
             LocalDate period = beginSeal(trial);
             trial.machines.kill(leader);
@@ -46,7 +46,7 @@ class SealUnderFaultsTest {
     /** The old leader wakes in the middle of a seal that another has finished. */
     @Test
     void pausesAndPartitionsDuringASeal() throws Exception {
-        new Scenario("seal-partitions", 602).check(trial -> {
+        new TrialCluster("seal-partitions", 602).check(trial -> {
             for (int round = 0; round < 2; round++) {
                 int leader = leaderOfControl(trial);
                 LocalDate period = beginSeal(trial);
@@ -67,7 +67,7 @@ class SealUnderFaultsTest {
     /** With three replicas on five nodes, one click shard can lose its majority while the control shard keeps its own. */
     @Test
     void aBlockedShardIsNotTakenForIdle() throws Exception {
-        new Scenario("seal-stalled", 603).nodes(5).set("replicas", "3").check(trial -> {
+        new TrialCluster("seal-stalled", 603).nodes(5).set("replicas", "3").check(trial -> {
             List<JsonNode> shards = trial.shards(1);
             List<Integer> control = voters(shards.getLast());
             int[] stalled = shards.stream()
@@ -85,10 +85,10 @@ class SealUnderFaultsTest {
             long fromNs = System.nanoTime();
             LocalDate period = trial.cut();
             awaitClosing(trial, control.getFirst(), period);
-            Patience.hold(14_000);
+            RecoveryWait.hold(14_000);
             trial.clients.readPeriods(trial.endpoint(control.getFirst()));
             expectEachSideToServeOnlyItsShards(trial, shards, stalled, fromNs);
-            trial.clients.add(new Event.Stall(System.nanoTime(), period));
+            trial.clients.add(new HistoryEvent.Stall(System.nanoTime(), period));
             trial.recover();
             trial.clients.awaitSealed(period);
         });
@@ -102,8 +102,9 @@ class SealUnderFaultsTest {
             String[] name = shard.get("shard").asString().split("-", 2);
             if (name[0].equals("click")) {
                 Set<Integer> refusing = voters(shard).containsAll(few) ? many : few;
-                trial.clients.add(new Event.ShardOutage(
-                        Integer.parseInt(name[1]), new Event.Outage(fromNs, System.nanoTime(), refusing, false)));
+                trial.clients.add(new HistoryEvent.ShardOutage(
+                        Integer.parseInt(name[1]),
+                        new HistoryEvent.Outage(fromNs, System.nanoTime(), refusing, false)));
             }
         }
     }
@@ -112,13 +113,13 @@ class SealUnderFaultsTest {
     private static LocalDate beginSeal(Trial trial) throws IOException {
         LocalDate period = trial.cut();
         awaitClosing(trial, 1, period);
-        Patience.hold(trial.random.nextInt(1500));
+        RecoveryWait.hold(trial.random.nextInt(1500));
         trial.note(trial.endpoint(1).get("/v1/status").path("next_seal").toString());
         return period;
     }
 
     private static void awaitClosing(Trial trial, int node, LocalDate period) {
-        Patience.until(
+        RecoveryWait.until(
                 period + " is cut",
                 () -> !trial.endpoint(node)
                         .get("/v1/periods/" + period)
@@ -128,7 +129,7 @@ class SealUnderFaultsTest {
     }
 
     private static int leaderOfControl(Trial trial) {
-        return Patience.answer("a leader of the control shard", () -> {
+        return RecoveryWait.answer("a leader of the control shard", () -> {
             JsonNode control = trial.shards(1).getLast();
             if (!control.hasNonNull("leader")) {
                 throw new IOException("an election is under way");

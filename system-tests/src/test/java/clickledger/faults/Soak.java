@@ -3,11 +3,11 @@ package clickledger.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cli.Main;
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.Disks;
 import clickledger.faults.rig.Machines;
-import clickledger.faults.rig.Scenario;
 import clickledger.faults.rig.Trial;
+import clickledger.faults.rig.TrialCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +39,7 @@ public final class Soak {
     public static void main(String[] arguments) throws Exception {
         long seed = Long.parseLong(arguments[0]);
         Duration length = Duration.ofMinutes(Long.parseLong(arguments[1]));
-        Scenario scenario = new Scenario("soak-" + seed, seed)
+        TrialCluster scenario = new TrialCluster("soak-" + seed, seed)
                 .nodes(5)
                 .onTheRealClock()
                 .grace(Duration.ofSeconds(20))
@@ -81,7 +81,7 @@ public final class Soak {
         try {
             Instant lastFault = Instant.now().plus(length).minusSeconds(20);
             while (Instant.now().isBefore(lastFault)) {
-                Patience.hold(trial.random.nextInt(4000));
+                RecoveryWait.hold(trial.random.nextInt(4000));
                 strike(trial);
             }
             assertThat(load.waitFor()).as("the load generator's own check").isZero();
@@ -115,7 +115,7 @@ public final class Soak {
             }
         }
         trial.expectService(rest);
-        Patience.hold(2000 + trial.random.nextInt(4000));
+        RecoveryWait.hold(2000 + trial.random.nextInt(4000));
         if (fault == Fault.PAUSE) {
             machines.resume(nodes[0]);
         } else if (fault == Fault.SHIFT_CLOCK) {

@@ -1,8 +1,8 @@
 package clickledger.faults;
 
-import clickledger.faults.clients.Patience;
-import clickledger.faults.rig.Scenario;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.rig.StarvedCore;
+import clickledger.faults.rig.TrialCluster;
 import java.time.LocalDate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -16,15 +16,15 @@ class StarvedCoresTest {
     @Test
     void allNodesShareOneBusyCoreThroughASealAndACrash() throws Exception {
         StarvedCore.assumeAvailable();
-        new Scenario("starved-cores", 111).atFullSpeed().check(trial -> {
+        new TrialCluster("starved-cores", 111).atFullSpeed().check(trial -> {
             LocalDate period;
             try (StarvedCore core = new StarvedCore(trial, BUSY_LOOPS)) {
                 period = trial.cut();
                 core.confine(trial.machines.all());
-                Patience.hold(PHASE_MS);
+                RecoveryWait.hold(PHASE_MS);
 
                 core.crashAndRestart(1);
-                Patience.hold(PHASE_MS);
+                RecoveryWait.hold(PHASE_MS);
             }
             trial.recover();
             trial.clients.awaitSealed(period);

@@ -1,6 +1,6 @@
 package clickledger.support;
 
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +15,7 @@ public final class Signals {
      */
     public static void pause(ProcessHandle process) throws IOException {
         send("STOP", process);
-        Patience.until("all threads of process " + process.pid() + " have stopped", () -> hasStopped(process));
+        RecoveryWait.until("all threads of process " + process.pid() + " have stopped", () -> hasStopped(process));
     }
 
     public static void send(String signal, ProcessHandle process) throws IOException {

@@ -9,7 +9,7 @@ import static clickledger.testkit.CountingModel.REACH_MS;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,7 +29,7 @@ public final class BorderTraffic {
     private final boolean longTexts;
     private final List<String> clickIds;
     private final List<Attempt> sent = new ArrayList<>();
-    private final List<Verdict> given = new ArrayList<>();
+    private final List<FraudVerdict> given = new ArrayList<>();
 
     /** The stamps and event times so far, from which the next borders are measured. */
     private final List<Long> marksMs = new ArrayList<>();
@@ -108,19 +108,19 @@ public final class BorderTraffic {
         return sent.getLast();
     }
 
-    public Verdict verdict() {
+    public FraudVerdict verdict() {
         return verdict(ClickRules.VERSION);
     }
 
     /** Some repeat or retract an earlier one. A time is an attempt's, beside it, or halfway to the id's next attempt. */
-    public Verdict verdict(int rulesVersion) {
-        Verdict.Action action = random.nextInt(4) == 0 ? Verdict.Action.RETRACT : Verdict.Action.VOID;
+    public FraudVerdict verdict(int rulesVersion) {
+        FraudVerdict.Action action = random.nextInt(4) == 0 ? FraudVerdict.Action.RETRACT : FraudVerdict.Action.VOID;
         String verdictId = text("v", 12);
         String clickId = pick(clickIds);
         Long eventTimeMs = null;
         Long advertiserId = rulesVersion > 1 && random.nextInt(4) == 0 ? Long.valueOf(1 + random.nextInt(4)) : null;
-        if (!given.isEmpty() && random.nextInt(action == Verdict.Action.VOID ? 4 : 2) == 0) {
-            Verdict earlier = pick(given);
+        if (!given.isEmpty() && random.nextInt(action == FraudVerdict.Action.VOID ? 4 : 2) == 0) {
+            FraudVerdict earlier = pick(given);
             verdictId = earlier.verdictId();
             clickId = earlier.clickId();
             eventTimeMs = earlier.eventTimeMs();
@@ -143,7 +143,7 @@ public final class BorderTraffic {
         String author = longTexts ? SenderTexts.id(given.size()) : "analyst";
         String told = longTexts ? SenderTexts.text(given.size()) : "invalid traffic";
         String publicReason = rulesVersion > 1 && random.nextBoolean() ? told : null;
-        given.add(new Verdict(
+        given.add(new FraudVerdict(
                 verdictId, clickId, action, reason, eventTimeMs, author, advertiserId, publicReason, rulesVersion));
         return given.getLast();
     }

@@ -2,8 +2,8 @@ package clickledger.testkit;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class CountingModel {
 
     /** A verdict that was not rejected. */
     private static final class SeenVerdict {
-        final Verdict verdict;
+        final FraudVerdict verdict;
         final long stampMs;
         final long row;
         boolean duplicate;
@@ -54,18 +54,18 @@ public final class CountingModel {
         @Nullable
         Attempt click;
 
-        SeenVerdict(Verdict verdict, long stampMs, long row) {
+        SeenVerdict(FraudVerdict verdict, long stampMs, long row) {
             this.row = row;
             this.verdict = verdict;
             this.stampMs = stampMs;
         }
 
-        boolean is(Verdict.Action action, String verdictId, long sinceMs) {
+        boolean is(FraudVerdict.Action action, String verdictId, long sinceMs) {
             return verdict.action() == action && verdict.verdictId().equals(verdictId) && stampMs >= sinceMs;
         }
 
         boolean isWaitingVoid() {
-            return verdict.action() == Verdict.Action.VOID && !duplicate && click == null && !retracted;
+            return verdict.action() == FraudVerdict.Action.VOID && !duplicate && click == null && !retracted;
         }
 
         boolean mayName(Attempt candidate) {
@@ -118,11 +118,11 @@ public final class CountingModel {
         return repeated.isEmpty() ? ItemStatus.ACCEPTED : ItemStatus.DUPLICATE;
     }
 
-    public ItemStatus add(Verdict verdict, long stampMs) {
+    public ItemStatus add(FraudVerdict verdict, long stampMs) {
         SeenVerdict seen = new SeenVerdict(verdict, stampMs, rows++);
         long memoryMs = verdict.rulesVersion() == 1 ? REACH_MS : KEY_MS;
         seen.duplicate = !earlier(verdict, verdict.action(), stampMs - memoryMs).isEmpty();
-        ItemStatus status = verdict.action() == Verdict.Action.RETRACT
+        ItemStatus status = verdict.action() == FraudVerdict.Action.RETRACT
                 ? retract(seen)
                 : seen.duplicate ? repeat(seen) : give(seen, memoryMs);
         if (status != ItemStatus.OTHER_TIME
@@ -150,7 +150,7 @@ public final class CountingModel {
         Optional<SeenVerdict> first = firstVoid(retraction.verdict);
         if (retraction.duplicate) {
             boolean withdrew = first.filter(seen -> seen.retracted).isPresent()
-                    && !earlier(retraction.verdict, Verdict.Action.VOID, retraction.stampMs - KEY_MS)
+                    && !earlier(retraction.verdict, FraudVerdict.Action.VOID, retraction.stampMs - KEY_MS)
                             .isEmpty();
             return withdrew || retraction.verdict.rulesVersion() == 1 ? ItemStatus.DUPLICATE : ItemStatus.UNMATCHED;
         }
@@ -186,7 +186,7 @@ public final class CountingModel {
     }
 
     private ItemStatus give(SeenVerdict seen, long memoryMs) {
-        if (!earlier(seen.verdict, Verdict.Action.RETRACT, seen.stampMs - memoryMs)
+        if (!earlier(seen.verdict, FraudVerdict.Action.RETRACT, seen.stampMs - memoryMs)
                 .isEmpty()) {
             seen.retracted = true;
             return seen.verdict.rulesVersion() == 1 ? ItemStatus.ACCEPTED : ItemStatus.RETRACTED;
@@ -200,7 +200,7 @@ public final class CountingModel {
     }
 
     private List<Attempt> findClicks(SeenVerdict seen) {
-        Verdict verdict = seen.verdict;
+        FraudVerdict verdict = seen.verdict;
         List<SeenAttempt> allowed = attemptsOf(verdict.clickId()).stream()
                 .filter(attempt -> seen.mayName(attempt.click()))
                 .toList();
@@ -250,13 +250,13 @@ public final class CountingModel {
     }
 
     /** The latest void with the verdict's key that was no duplicate. */
-    private Optional<SeenVerdict> firstVoid(Verdict verdict) {
-        return earlier(verdict, Verdict.Action.VOID, Long.MIN_VALUE).reversed().stream()
+    private Optional<SeenVerdict> firstVoid(FraudVerdict verdict) {
+        return earlier(verdict, FraudVerdict.Action.VOID, Long.MIN_VALUE).reversed().stream()
                 .filter(seen -> !seen.duplicate)
                 .findFirst();
     }
 
-    private List<SeenVerdict> earlier(Verdict verdict, Verdict.Action action, long sinceMs) {
+    private List<SeenVerdict> earlier(FraudVerdict verdict, FraudVerdict.Action action, long sinceMs) {
         return verdictsOf(verdict.clickId()).stream()
                 .filter(seen -> seen.is(action, verdict.verdictId(), sinceMs))
                 .toList();

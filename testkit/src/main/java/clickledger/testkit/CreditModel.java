@@ -1,8 +1,8 @@
 package clickledger.testkit;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.model.BillingCalendar;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,7 +36,7 @@ public final class CreditModel {
         return answers;
     }
 
-    public Answer add(Credit credit, String author, long stampMs) {
+    public Answer add(GivenCredit credit, String author, long stampMs) {
         CreditEntry first = byId.get(credit.id());
         if (first != null) {
             return first.credit().equals(credit) ? Answer.DUPLICATE : Answer.CONFLICT;

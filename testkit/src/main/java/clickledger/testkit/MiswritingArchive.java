@@ -10,7 +10,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -71,7 +71,7 @@ public record MiswritingArchive(ArchiveFormat real, BooleanSupplier errs) implem
                 }
 
                 @Override
-                public void verdict(long position, long stampMs, Verdict verdict) {
+                public void verdict(long position, long stampMs, FraudVerdict verdict) {
                     visitor.verdict(position, stampMs, verdict);
                 }
             });

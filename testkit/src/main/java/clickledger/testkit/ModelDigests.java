@@ -4,8 +4,8 @@ import clickledger.core.ledger.WindowDigest;
 import clickledger.core.mending.Judged;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -25,7 +25,7 @@ public final class ModelDigests {
     /** Takes the shard's next attempt or verdict. */
     public void add(Object item, long stampMs) {
         if (!(item instanceof Attempt attempt)) {
-            model.add((Verdict) item, stampMs);
+            model.add((FraudVerdict) item, stampMs);
         } else if (model.add(attempt, stampMs) == ItemStatus.DUPLICATE
                 && model.billingPeriod(attempt, stampMs) == period) {
             duplicates.add(position);

@@ -177,7 +177,7 @@ final class Upload<T> {
 
     /** Fails, after sending all that it can, unless every row is stored and has had its effect. */
     void run(List<Path> files, ClusterOptions cluster) throws IOException {
-        Map<Path, Survey> surveys = unknown == null ? Map.of() : survey(files, unknown);
+        Map<Path, ColumnScan> surveys = unknown == null ? Map.of() : survey(files, unknown);
         try (ClickLedgerClient client = options.isDryRun()
                 ? null
                 : cluster.client().strictOrder().hedging(false).open()) {
@@ -204,12 +204,12 @@ final class Upload<T> {
     }
 
     /** Refuses all the files if any has an unknown column. */
-    private Map<Path, Survey> survey(List<Path> files, UnknownColumns rule) throws IOException {
-        Map<Path, Survey> surveys = new HashMap<>();
+    private Map<Path, ColumnScan> survey(List<Path> files, UnknownColumns rule) throws IOException {
+        Map<Path, ColumnScan> surveys = new HashMap<>();
         Set<String> names = new LinkedHashSet<>();
         Set<String> refused = new LinkedHashSet<>();
         for (Path file : files) {
-            surveys.put(file, Survey.of(file, wantedFields(), options, cells -> {
+            surveys.put(file, ColumnScan.of(file, wantedFields(), options, cells -> {
                 List<String> ofRow = unknownColumnsOf(new InputRow(cells, times, false));
                 if (!ofRow.isEmpty()) {
                     refused.add(file.toString());
@@ -241,7 +241,7 @@ final class Upload<T> {
         }
     }
 
-    private void send(Path file, @Nullable Survey survey, @Nullable ClickLedgerClient client) throws IOException {
+    private void send(Path file, @Nullable ColumnScan survey, @Nullable ClickLedgerClient client) throws IOException {
         FileWatch watch = new FileWatch(file, !options.isDryRun());
         try (InputFile input = new InputFile(file, wantedFields(), options)) {
             position = input::position;
@@ -292,7 +292,7 @@ final class Upload<T> {
     private final class Sending implements RowSource.Listener {
         private final Path file;
         private final RowSource source;
-        private final @Nullable Survey actions;
+        private final @Nullable ColumnScan actions;
         private final FileWatch watch;
         private final @Nullable ClickLedgerClient client;
         private final IgnoredColumns ignored = new IgnoredColumns();
@@ -300,7 +300,7 @@ final class Upload<T> {
         Sending(
                 Path file,
                 RowSource source,
-                @Nullable Survey actions,
+                @Nullable ColumnScan actions,
                 FileWatch watch,
                 @Nullable ClickLedgerClient client) {
             this.file = file;

@@ -2,7 +2,7 @@ package clickledger.cluster.aside;
 
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,8 +53,8 @@ final class DoubtfulRows {
         if (attempt != null) {
             return "the attempt " + attempt.clickId() + " of " + Instant.ofEpochMilli(attempt.eventTimeMs());
         }
-        Verdict verdict = Objects.requireNonNull(row.verdict());
-        return (verdict.action() == Verdict.Action.VOID ? "the void " : "the retraction ") + verdict.verdictId()
+        FraudVerdict verdict = Objects.requireNonNull(row.verdict());
+        return (verdict.action() == FraudVerdict.Action.VOID ? "the void " : "the retraction ") + verdict.verdictId()
                 + " of " + verdict.clickId();
     }
 }

@@ -5,7 +5,7 @@ import clickledger.core.clicks.resend.ResendStories.Row;
 import clickledger.core.clicks.verdicts.StampedRow;
 import clickledger.core.fraud.Rule;
 import clickledger.core.io.Wire;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -221,12 +221,12 @@ final class LostStories {
     }
 
     private static boolean isRulesVoid(Row row) {
-        Verdict verdict = row.lost().verdict();
-        return verdict != null && verdict.action() == Verdict.Action.VOID && Rule.idOf(verdict.author()) != null;
+        FraudVerdict verdict = row.lost().verdict();
+        return verdict != null && verdict.action() == FraudVerdict.Action.VOID && Rule.idOf(verdict.author()) != null;
     }
 
     private static long verdictBytes(Row row) {
-        Verdict verdict = row.lost().verdict();
+        FraudVerdict verdict = row.lost().verdict();
         return verdict == null ? 0 : Wire.pack(verdict).length;
     }
 }

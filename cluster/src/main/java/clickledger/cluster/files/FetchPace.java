@@ -22,7 +22,7 @@ final class FetchPace {
     }
 
     long bytesPerSecond(long sizeBytes, long nowMs) {
-        if (sizeBytes <= Download.WINDOW_BYTES) {
+        if (sizeBytes <= FileFetch.WINDOW_BYTES) {
             // All of it is asked for at once, so a pace would only delay its storing.
             return Long.MAX_VALUE;
         }

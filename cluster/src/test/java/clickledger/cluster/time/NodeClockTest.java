@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scripts of what may happen to the machines' clocks. {@link FullStopTest} has the leaps after a full stop. */
+/** Scripts of what may happen to the machines' clocks. {@link LeapAfterStopTest} has the leaps after a full stop. */
 class NodeClockTest {
     private Clocks clocks = Clocks.running(3, false);
 

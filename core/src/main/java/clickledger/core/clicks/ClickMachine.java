@@ -30,8 +30,8 @@ import clickledger.core.io.Since;
 import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -314,7 +314,7 @@ final class ClickMachine implements ShardState {
     }
 
     @Override
-    public ToLongFunction<Verdict> voidPositions() {
+    public ToLongFunction<FraudVerdict> voidPositions() {
         return verdicts.voidPositions(stampMs());
     }
 
@@ -392,7 +392,7 @@ final class ClickMachine implements ShardState {
     private byte[] applyVerdicts(Writes.VerdictGroup group, List<List<Candidate>> clicks, int first) {
         byte[] codes = new byte[group.verdicts().size()];
         for (int i = 0; i < codes.length; i++) {
-            Verdict verdict = group.verdicts().get(i);
+            FraudVerdict verdict = group.verdicts().get(i);
             ids.appendVerdict(verdict, stampMs());
             digests.addVerdict(verdict, position, stampMs());
             if (!group.lulls().isEmpty()) {
@@ -405,7 +405,7 @@ final class ClickMachine implements ShardState {
         return codes;
     }
 
-    private ItemStatus judge(Verdict verdict, List<Candidate> clicks) {
+    private ItemStatus judge(FraudVerdict verdict, List<Candidate> clicks) {
         String salt = RuleWithdrawals.saltOf(verdict);
         Charge voided = salt == null ? null : verdicts.voidClick(verdict, stampMs());
         ItemStatus status = verdicts.add(verdict, new Moment(takePositions(1), stampMs()), clicks);

@@ -14,8 +14,8 @@ import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.OrphanScanner;
 import clickledger.core.replica.Request;
@@ -88,7 +88,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         }
         for (Writes.VerdictGroup group : writes.verdicts()) {
             if (!group.isStale(stampMs)) {
-                for (Verdict verdict : group.verdicts()) {
+                for (FraudVerdict verdict : group.verdicts()) {
                     visitor.verdict(position++, stampMs, verdict);
                 }
             }
@@ -119,7 +119,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         }
 
         @Override
-        public void verdict(long position, long stampMs, Verdict verdict) {
+        public void verdict(long position, long stampMs, FraudVerdict verdict) {
             note(position, RowSearch.mark(stampMs, verdict.clickId()), List.of(verdict.verdictId()));
         }
 
@@ -252,7 +252,7 @@ record ClickOrphanScanner(ArchiveFormat format) implements OrphanScanner {
         }
 
         @Override
-        public void verdict(long position, long stampMs, Verdict verdict) {
+        public void verdict(long position, long stampMs, FraudVerdict verdict) {
             verdicts.add(new RescuedVerdicts.Row(verdict, stampMs));
             verdictBytes += Wire.pack(verdict).length;
             endIfFull();

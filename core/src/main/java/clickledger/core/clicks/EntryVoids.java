@@ -13,8 +13,8 @@ import clickledger.core.clicks.verdicts.ClickSpan;
 import clickledger.core.clicks.verdicts.Lineages;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -94,9 +94,9 @@ final class EntryVoids {
             boolean isStored = !group.isStale(stampMs);
             sinceMs = isStored ? Math.min(sinceMs, group.lookedUpAtMs()) : sinceMs;
             for (int i = 0; i < known.size(); i++) {
-                Verdict verdict = group.verdicts().get(i);
+                FraudVerdict verdict = group.verdicts().get(i);
                 candidates.add(
-                        isStored && verdict.action() == Verdict.Action.VOID
+                        isStored && verdict.action() == FraudVerdict.Action.VOID
                                 ? update(verdict, known.get(i))
                                 : List.of());
             }
@@ -114,12 +114,12 @@ final class EntryVoids {
         return newAttempts.keySet();
     }
 
-    private SortedMap<Integer, Verdict> storedVoids(List<Writes.VerdictGroup> groups) {
-        SortedMap<Integer, Verdict> voids = new TreeMap<>();
+    private SortedMap<Integer, FraudVerdict> storedVoids(List<Writes.VerdictGroup> groups) {
+        SortedMap<Integer, FraudVerdict> voids = new TreeMap<>();
         int count = 0;
         for (Writes.VerdictGroup group : groups) {
-            for (Verdict verdict : group.verdicts()) {
-                if (verdict.action() == Verdict.Action.VOID && !group.isStale(stampMs)) {
+            for (FraudVerdict verdict : group.verdicts()) {
+                if (verdict.action() == FraudVerdict.Action.VOID && !group.isStale(stampMs)) {
                     voids.put(count, verdict);
                 }
                 count++;
@@ -128,7 +128,7 @@ final class EntryVoids {
         return voids;
     }
 
-    private List<Candidate> update(Verdict verdict, List<Candidate> known) {
+    private List<Candidate> update(FraudVerdict verdict, List<Candidate> known) {
         Long timeMs = verdict.eventTimeMs();
         List<Candidate> allowed = Candidate.allowed(verdict, stampMs, known);
         for (Candidate candidate : allowed) {

@@ -6,7 +6,7 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.StoredAttempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -35,7 +35,7 @@ final class GapVoids {
     }
 
     /** The click ids for which a void needs its event time, among those of the voids that have none. */
-    CompletableFuture<Set<String>> idsOutOfReach(List<Verdict> verdicts, long stampMs) {
+    CompletableFuture<Set<String>> idsOutOfReach(List<FraudVerdict> verdicts, long stampMs) {
         OptionalLong gapFromMs = context.openGapFromMs();
         if (gapFromMs.isEmpty() || verdicts.stream().noneMatch(GapVoids::isUntimedVoid)) {
             return CompletableFuture.completedFuture(Set.of());
@@ -43,7 +43,7 @@ final class GapVoids {
         long toMs = worldMs(stampMs) - HORIZON_MS;
         List<AnyAttempt> seekers = verdicts.stream()
                 .filter(GapVoids::isUntimedVoid)
-                .map(Verdict::clickId)
+                .map(FraudVerdict::clickId)
                 .distinct()
                 .map(id -> new AnyAttempt(id, gapFromMs.getAsLong() - HORIZON_MS, toMs))
                 .toList();
@@ -68,8 +68,8 @@ final class GapVoids {
                 });
     }
 
-    static boolean isUntimedVoid(Verdict verdict) {
-        return verdict.action() == Verdict.Action.VOID && verdict.eventTimeMs() == null;
+    static boolean isUntimedVoid(FraudVerdict verdict) {
+        return verdict.action() == FraudVerdict.Action.VOID && verdict.eventTimeMs() == null;
     }
 
     /** The latest that the void's first stamp can be, and also its next, whatever steps the cluster time takes meanwhile. */

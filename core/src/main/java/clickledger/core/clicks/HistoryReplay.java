@@ -21,7 +21,7 @@ import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.Map;
 
@@ -89,7 +89,7 @@ final class HistoryReplay implements SegmentReplay.Listener {
     @Override
     public void verdicts(List<VerdictRow> rows) {
         long stampMs = rows.getFirst().stampMs();
-        List<Verdict> given = rows.stream().map(VerdictRow::verdict).toList();
+        List<FraudVerdict> given = rows.stream().map(VerdictRow::verdict).toList();
         VoidLookups.Result found = new VoidLookups.Search(ids, given, Map.of(), stampMs).finish(ids.history());
         Writes.VerdictGroup group = new Writes.VerdictGroup(given, stampMs, Writes.Found.of(found.candidates()));
         BackfilledIds backfilled = new BackfilledIds(ids.history(), new AttemptRows(new byte[0]), new int[0], stampMs);

@@ -3,9 +3,9 @@ package clickledger.core.clicks;
 import clickledger.core.clicks.growth.Ownership;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.KeyRange;
 import clickledger.core.model.Partitions;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import java.util.List;
@@ -34,7 +34,7 @@ record OwnIds(ShardId shard, Ownership ownership) {
         return true;
     }
 
-    boolean include(List<Verdict> verdicts) {
+    boolean include(List<FraudVerdict> verdicts) {
         return verdicts.stream().allMatch(verdict -> include(verdict.clickId()));
     }
 

@@ -8,7 +8,7 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.verdicts.LineageRead;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Done;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +93,7 @@ sealed interface Pending {
 
         @Override
         public Set<String> clickIds() {
-            return group.verdicts().stream().map(Verdict::clickId).collect(Collectors.toSet());
+            return group.verdicts().stream().map(FraudVerdict::clickId).collect(Collectors.toSet());
         }
 
         @Override

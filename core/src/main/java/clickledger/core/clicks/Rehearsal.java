@@ -12,7 +12,7 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ReplicaContext;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -114,8 +114,8 @@ public final class Rehearsal {
     }
 
     private Writes.VerdictGroup voidOf(Attempt click) {
-        List<Verdict> given =
-                List.of(new Verdict("void", click.clickId(), Verdict.Action.VOID, "rehearsed", null, "nobody"));
+        List<FraudVerdict> given = List.of(
+                new FraudVerdict("void", click.clickId(), FraudVerdict.Action.VOID, "rehearsed", null, "nobody"));
         VoidLookups.Result found =
                 new VoidLookups.Search(ids, given, Map.of(), machine.stampMs()).finish(ids.history());
         return new Writes.VerdictGroup(given, machine.stampMs(), Writes.Found.of(found.candidates()));

@@ -2,8 +2,8 @@ package clickledger.core.clicks;
 
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.explain.Search.Withdrawn;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.RuleVerdictIds;
-import clickledger.core.model.Verdict;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,8 +26,9 @@ final class RuleWithdrawals {
     }
 
     /** The salt of the rule whose void this verdict retracts, if it is a sender's. */
-    static @Nullable String saltOf(Verdict verdict) {
-        return verdict.action() == Verdict.Action.RETRACT && !verdict.author().startsWith(Verdict.RULE_AUTHOR_PREFIX)
+    static @Nullable String saltOf(FraudVerdict verdict) {
+        return verdict.action() == FraudVerdict.Action.RETRACT
+                        && !verdict.author().startsWith(FraudVerdict.RULE_AUTHOR_PREFIX)
                 ? RuleVerdictIds.saltOf(verdict.verdictId())
                 : null;
     }

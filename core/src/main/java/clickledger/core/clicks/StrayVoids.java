@@ -7,7 +7,7 @@ import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Rejudged;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
@@ -91,7 +91,7 @@ final class StrayVoids {
 
     /** The rows up to now are enough, since no backfill is admitted before the format has risen. */
     private CompletableFuture<?> recall(Map<String, Long> fromById) {
-        Map<String, List<Verdict>> found = new LinkedHashMap<>();
+        Map<String, List<FraudVerdict>> found = new LinkedHashMap<>();
         long from = fromById.values().stream().min(Long::compare).orElseThrow();
         CompletableFuture<Done> read = new CompletableFuture<>();
         read(fromById, from, ids.nextPosition(), found, read);
@@ -104,7 +104,7 @@ final class StrayVoids {
             Map<String, Long> fromById,
             long from,
             long end,
-            Map<String, List<Verdict>> found,
+            Map<String, List<FraudVerdict>> found,
             CompletableFuture<Done> ended) {
         if (isStopped) {
             ended.completeExceptionally(new Refusal(Refusal.Code.NOT_LEADER, context.shard() + " has another leader"));
@@ -141,7 +141,7 @@ final class StrayVoids {
         });
     }
 
-    private CompletableFuture<?> log(String clickId, List<Verdict> voids) {
+    private CompletableFuture<?> log(String clickId, List<FraudVerdict> voids) {
         Rejudged whole = machine.verdicts().withKeys(clickId, voids, machine.stampMs());
         if (whole == null) {
             return CompletableFuture.completedFuture(Done.DONE);

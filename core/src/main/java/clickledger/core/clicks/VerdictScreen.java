@@ -9,8 +9,8 @@ import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +28,7 @@ final class VerdictScreen {
     private final long stampMs;
     private final byte[] statuses;
     private final List<Integer> keptPlaces = new ArrayList<>();
-    private final List<Verdict> kept = new ArrayList<>();
+    private final List<FraudVerdict> kept = new ArrayList<>();
     private final List<List<Candidate>> candidates = new ArrayList<>();
     private final List<Lull> lulls = new ArrayList<>();
 
@@ -47,7 +47,7 @@ final class VerdictScreen {
             Verdicts.Outlook stored,
             QueuedWaits queued) {
         stampMs = found.stampMs();
-        List<Verdict> verdicts = request.verdicts();
+        List<FraudVerdict> verdicts = request.verdicts();
         statuses = new byte[verdicts.size()];
         Set<Integer> onlyIfFound = Set.copyOf(request.onlyIfFound());
         // One id after another, so that only one history is in memory.
@@ -57,11 +57,11 @@ final class VerdictScreen {
         placesById.forEach((clickId, places) -> {
             Verdicts.Rehearsal id = stored.of(clickId, found.lullAt(places.getFirst()));
             for (int place : places) {
-                Verdict verdict = verdicts.get(place);
+                FraudVerdict verdict = verdicts.get(place);
                 List<Candidate> ofVerdict = found.candidates().get(place);
                 boolean wouldWait = wouldWait(id, verdict, ofVerdict);
                 if (request.onlyIfNew()
-                        && (verdict.action() == Verdict.Action.VOID
+                        && (verdict.action() == FraudVerdict.Action.VOID
                                 ? id.holdsKey(verdict)
                                 : id.holdsRetraction(verdict))) {
                     statuses[place] =
@@ -127,19 +127,19 @@ final class VerdictScreen {
         return new Stored(ofGroup.stampMs(), statuses);
     }
 
-    private static boolean isRulesRetractedVoid(Verdicts.Rehearsal id, Verdict verdict) {
-        return verdict.action() == Verdict.Action.VOID
-                && verdict.author().startsWith(Verdict.RULE_AUTHOR_PREFIX)
+    private static boolean isRulesRetractedVoid(Verdicts.Rehearsal id, FraudVerdict verdict) {
+        return verdict.action() == FraudVerdict.Action.VOID
+                && verdict.author().startsWith(FraudVerdict.RULE_AUTHOR_PREFIX)
                 && id.holdsRetraction(verdict);
     }
 
     /** The repeat of a retraction that found no void must not withdraw one that has come since. */
-    private static boolean misses(Verdicts.Rehearsal id, Verdict retraction) {
+    private static boolean misses(Verdicts.Rehearsal id, FraudVerdict retraction) {
         return !id.hasVoid(retraction) || (!id.holdsRetraction(retraction) && id.hasMissed(retraction));
     }
 
-    private boolean wouldWait(Verdicts.Rehearsal id, Verdict verdict, List<Candidate> found) {
-        return verdict.action() == Verdict.Action.VOID
+    private boolean wouldWait(Verdicts.Rehearsal id, FraudVerdict verdict, List<Candidate> found) {
+        return verdict.action() == FraudVerdict.Action.VOID
                 && Candidate.named(verdict, stampMs, found).isEmpty()
                 && !id.holdsKey(verdict);
     }

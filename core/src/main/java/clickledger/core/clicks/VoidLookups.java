@@ -27,7 +27,7 @@ import clickledger.core.clicks.verdicts.NearClicks.Earlier;
 import clickledger.core.clicks.verdicts.NearClicks.Target;
 import clickledger.core.io.DamagedFileException;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
 import clickledger.core.replica.Refusal;
@@ -109,7 +109,7 @@ final class VoidLookups {
         }
 
         /** Whether the verdict at this place is a void with neither a time nor a click. */
-        boolean isBlind(Verdict verdict, int place) {
+        boolean isBlind(FraudVerdict verdict, int place) {
             return GapVoids.isUntimedVoid(verdict)
                     && Candidate.named(verdict, stampMs, candidates.get(place)).isEmpty();
         }
@@ -124,7 +124,9 @@ final class VoidLookups {
      *     search outlasted its sender's patience is then quick
      */
     CompletableFuture<Search> begin(
-            List<Verdict> verdicts, @Nullable Function<String, Lull> lulls, BiPredicate<Verdict, Lull> isRepeat) {
+            List<FraudVerdict> verdicts,
+            @Nullable Function<String, Lull> lulls,
+            BiPredicate<FraudVerdict, Lull> isRepeat) {
         if (lulls == null || verdicts.isEmpty()) {
             return beginWith(verdicts, List.of(), isRepeat);
         }
@@ -134,20 +136,20 @@ final class VoidLookups {
     }
 
     /** None if a file can't be read. It may just have been merged, and the loop meets any damage by itself. */
-    private static List<Lull> lullsOf(List<Verdict> verdicts, Function<String, Lull> lulls) {
+    private static List<Lull> lullsOf(List<FraudVerdict> verdicts, Function<String, Lull> lulls) {
         try {
-            return verdicts.stream().map(Verdict::clickId).map(lulls).toList();
+            return verdicts.stream().map(FraudVerdict::clickId).map(lulls).toList();
         } catch (DamagedFileException | Refusal _) {
             return List.of();
         }
     }
 
     private CompletableFuture<Search> beginWith(
-            List<Verdict> verdicts, List<Lull> lulls, BiPredicate<Verdict, Lull> isRepeat) {
+            List<FraudVerdict> verdicts, List<Lull> lulls, BiPredicate<FraudVerdict, Lull> isRepeat) {
         long nowMs = stampMs.getAsLong();
         IdIndex.ClickReads reads = ids.readAhead(verdicts.stream()
                 .filter(verdict -> isRecentVoid(verdict, nowMs))
-                .map(Verdict::clickId)
+                .map(FraudVerdict::clickId)
                 .toList());
         CompletableFuture<Map<String, FiledClick>> read = reads.needFiles()
                 ? readTurns.run(verdicts.getFirst().author(), () -> loop.blocking(reads::make))
@@ -192,39 +194,40 @@ final class VoidLookups {
         return new Question<>(asked.key(), asked.clickId(), target, stampMs);
     }
 
-    private static boolean isRecentVoid(Verdict verdict, long nowMs) {
+    private static boolean isRecentVoid(FraudVerdict verdict, long nowMs) {
         Long eventTimeMs = verdict.eventTimeMs();
-        return verdict.action() == Verdict.Action.VOID && (eventTimeMs == null || eventTimeMs >= nowMs - MAX_AGE_MS);
+        return verdict.action() == FraudVerdict.Action.VOID
+                && (eventTimeMs == null || eventTimeMs >= nowMs - MAX_AGE_MS);
     }
 
     /** Begins on the loop with each id's latest click, which settles most voids, and finishes in the history. */
     static final class Search {
-        private final List<Verdict> verdicts;
+        private final List<FraudVerdict> verdicts;
         private final Map<String, FiledClick> filed;
         private final long nowMs;
         private final List<List<Candidate>> candidates;
         private final Map<Integer, Question<Target>> questions = new LinkedHashMap<>();
 
         /** The voids whose click depends on whether their id has a backfilled attempt. */
-        private final Map<Integer, Verdict> inexact = new LinkedHashMap<>();
+        private final Map<Integer, FraudVerdict> inexact = new LinkedHashMap<>();
 
         private List<LineageRead> lineages = List.of();
         private List<Lull> lulls = List.of();
 
-        Search(IdIndex ids, List<Verdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
+        Search(IdIndex ids, List<FraudVerdict> verdicts, Map<String, FiledClick> filed, long nowMs) {
             this.verdicts = verdicts;
             this.filed = filed;
             this.nowMs = nowMs;
             candidates = new ArrayList<>(Collections.nCopies(verdicts.size(), List.of()));
             IdIndex.Lookup index = ids.lookUp(new AttemptRows(new byte[0]), nowMs);
             for (int i = 0; i < verdicts.size(); i++) {
-                if (verdicts.get(i).action() == Verdict.Action.VOID) {
+                if (verdicts.get(i).action() == FraudVerdict.Action.VOID) {
                     begin(i, verdicts.get(i), index);
                 }
             }
         }
 
-        private void begin(int place, Verdict verdict, IdIndex.Lookup index) {
+        private void begin(int place, FraudVerdict verdict, IdIndex.Lookup index) {
             boolean isRecent = isRecentVoid(verdict, nowMs);
             KnownClick latest = isRecent ? index.clickOf(verdict.clickId(), filed.get(verdict.clickId())) : null;
             ClickSpan span = latest == null ? null : new ClickSpan(Charge.of(latest), latest.stampMs());
@@ -257,14 +260,14 @@ final class VoidLookups {
             Map<IdHistory.ClickKey, StoredAttempt> exact = history.backfilledClicks(
                     questions.values().stream().map(keyOf).toList());
             for (int place = 0; place < verdicts.size(); place++) {
-                Verdict verdict = verdicts.get(place);
+                FraudVerdict verdict = verdicts.get(place);
                 Question<Target> asked = questions.get(place);
                 StoredAttempt click = asked == null ? null : exact.get(keyOf.apply(asked));
                 List<Candidate> own = click == null ? List.of() : List.of(new Candidate(Charge.of(click.attempt()), 0));
                 if (BackfilledIds.hasExact(verdict, own, nowMs + FRESH_MS)) {
                     candidates.set(place, own);
                     questions.remove(place);
-                } else if (verdict.action() == Verdict.Action.VOID
+                } else if (verdict.action() == FraudVerdict.Action.VOID
                         && !BackfilledIds.hasExact(verdict, candidates.get(place), nowMs)) {
                     inexact.put(place, verdict);
                 }

@@ -5,7 +5,7 @@ import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Lull;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,11 +42,11 @@ record Writes(
      * @param found in the order of the verdicts
      * @param lulls of each verdict's history, all with one end; or none
      */
-    record VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found, List<Lull> lulls) {
+    record VerdictGroup(List<FraudVerdict> verdicts, long lookedUpAtMs, List<Found> found, List<Lull> lulls) {
         /** A lookup serves for this long. By then a click stamped after it is still well inside the horizon. */
         static final long FRESH_MS = 3_600_000;
 
-        VerdictGroup(List<Verdict> verdicts, long lookedUpAtMs, List<Found> found) {
+        VerdictGroup(List<FraudVerdict> verdicts, long lookedUpAtMs, List<Found> found) {
             this(verdicts, lookedUpAtMs, found, List.of());
         }
 

@@ -8,7 +8,7 @@ import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Links;
 import clickledger.core.clicks.verdicts.Lull;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -113,7 +113,7 @@ final class WritesCodec {
         }
     }
 
-    private static void write(ByteWriter out, List<Writes.Found> clicks, List<Verdict> verdicts) {
+    private static void write(ByteWriter out, List<Writes.Found> clicks, List<FraudVerdict> verdicts) {
         out.writeUnsigned(clicks.size());
         for (Writes.Found found : clicks) {
             out.writeUnsigned(found.index());
@@ -160,12 +160,12 @@ final class WritesCodec {
     }
 
     /** Version 1 of the rules knows no distances. */
-    private static boolean hasDistance(Verdict verdict) {
+    private static boolean hasDistance(FraudVerdict verdict) {
         return verdict.rulesVersion() > 1;
     }
 
-    private static List<Verdict> verdictsOf(List<Writes.VerdictGroup> groups) {
-        List<Verdict> all = new ArrayList<>();
+    private static List<FraudVerdict> verdictsOf(List<Writes.VerdictGroup> groups) {
+        List<FraudVerdict> all = new ArrayList<>();
         for (Writes.VerdictGroup group : groups) {
             all.addAll(group.verdicts());
         }
@@ -173,7 +173,7 @@ final class WritesCodec {
     }
 
     private static Writes.VerdictGroup readGroup(ByteReader in, boolean hasLulls) {
-        List<Verdict> verdicts = readList(in, VerdictRows::read);
+        List<FraudVerdict> verdicts = readList(in, VerdictRows::read);
         return new Writes.VerdictGroup(
                 verdicts, in.readSigned(), readFound(in, verdicts), hasLulls ? readLulls(in) : List.of());
     }
@@ -194,7 +194,7 @@ final class WritesCodec {
         });
     }
 
-    private static List<Writes.Found> readFound(ByteReader in, List<Verdict> verdicts) {
+    private static List<Writes.Found> readFound(ByteReader in, List<FraudVerdict> verdicts) {
         return readList(in, _ -> {
             int index = (int) in.readUnsigned();
             Charge click = readClick(in);

@@ -24,7 +24,7 @@ record CreditBook(
 
     private static final String REVERSALS_AUTHOR = "the recount";
 
-    /** A volume ends with the entry that takes it to this {@link Credit#weight}. Replicas must agree, so it never changes. */
+    /** A volume ends with the entry that takes it to this {@link GivenCredit#weight}. Replicas must agree, so it never changes. */
     private static final int VOLUME_WEIGHT = 512 << 10;
 
     @Format(value = "credits.checkpoint", since = 3)
@@ -67,7 +67,7 @@ record CreditBook(
                         .toList();
     }
 
-    CreditBook plus(long stampMs, String author, List<Credit> credits) {
+    CreditBook plus(long stampMs, String author, List<GivenCredit> credits) {
         CreditBook raised = withFloor(stampMs);
         long first = endNumber();
         List<CreditEntry> entries = new ArrayList<>(credits.size());
@@ -78,7 +78,7 @@ record CreditBook(
     /** With a reversal of each of these repeats that has none yet. */
     CreditBook reversing(long stampMs, List<CreditEntry> repeats) {
         Set<Long> numbers = new HashSet<>(unbilled);
-        List<Credit> reversals = new ArrayList<>();
+        List<GivenCredit> reversals = new ArrayList<>();
         for (CreditEntry repeat : repeats) {
             if (numbers.add(repeat.number())) {
                 numbers.add(endNumber() + reversals.size());

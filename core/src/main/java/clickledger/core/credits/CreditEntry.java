@@ -13,7 +13,7 @@ import java.util.List;
  * @param number from 1, with no gaps, in order of stamp
  * @param author the name of the token that first sent it
  */
-public record CreditEntry(long number, long stampMs, String author, Credit credit) {
+public record CreditEntry(long number, long stampMs, String author, GivenCredit credit) {
     public int billingPeriod(BillingCalendar calendar) {
         return calendar.firstUncutPeriod(stampMs);
     }
@@ -27,7 +27,8 @@ public record CreditEntry(long number, long stampMs, String author, Credit credi
     static List<CreditEntry> unpack(byte[] packed) {
         List<CreditEntry> entries = new ArrayList<>();
         for (ByteReader rows = new ByteReader(packed); rows.hasMore(); ) {
-            entries.add(new CreditEntry(rows.readUnsigned(), rows.readSigned(), Texts.read(rows), Credit.read(rows)));
+            entries.add(
+                    new CreditEntry(rows.readUnsigned(), rows.readSigned(), Texts.read(rows), GivenCredit.read(rows)));
         }
         return entries;
     }

@@ -54,14 +54,14 @@ final class CreditIntake {
                                 calendar,
                                 stampMs,
                                 requests.stream()
-                                        .map(request -> Credit.unpack(request.credits()))
+                                        .map(request -> GivenCredit.unpack(request.credits()))
                                         .toList()))
                 .thenCompose(judged -> {
                     List<CreditKeeper.Batch> batches = IntStream.range(0, requests.size())
                             .filter(i -> !judged.get(i).fresh().isEmpty())
                             .mapToObj(i -> new CreditKeeper.Batch(
                                     requests.get(i).author(),
-                                    Credit.pack(judged.get(i).fresh())))
+                                    GivenCredit.pack(judged.get(i).fresh())))
                             .toList();
                     return batches.isEmpty()
                             ? completedFuture(judged)

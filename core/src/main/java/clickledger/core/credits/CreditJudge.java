@@ -17,9 +17,9 @@ final class CreditJudge {
     static final int MAX_IN_A_PERIOD = 2_000_000;
 
     /** What becomes of one request. */
-    record Judged(List<Credit> fresh, Outcomes outcomes) {}
+    record Judged(List<GivenCredit> fresh, Outcomes outcomes) {}
 
-    private final List<Credit> credits;
+    private final List<GivenCredit> credits;
     private final Map<String, List<Integer>> placesById = new HashMap<>();
 
     /** The answers for the places whose id is taken. */
@@ -29,7 +29,7 @@ final class CreditJudge {
     private final int period;
     private long room;
 
-    private CreditJudge(BookReader book, BillingCalendar calendar, long stampMs, List<Credit> credits) {
+    private CreditJudge(BookReader book, BillingCalendar calendar, long stampMs, List<GivenCredit> credits) {
         this.credits = credits;
         today = calendar.periodOf(stampMs);
         period = calendar.firstUncutPeriod(stampMs);
@@ -42,12 +42,13 @@ final class CreditJudge {
         book.find(placesById.keySet()).forEach(entry -> takeId(entry.credit()));
     }
 
-    static List<Judged> judge(BookReader book, BillingCalendar calendar, long stampMs, List<List<Credit>> requests) {
+    static List<Judged> judge(
+            BookReader book, BillingCalendar calendar, long stampMs, List<List<GivenCredit>> requests) {
         CreditJudge judge = new CreditJudge(
                 book, calendar, stampMs, requests.stream().flatMap(List::stream).toList());
         List<Judged> judged = new ArrayList<>();
         int first = 0;
-        for (List<Credit> request : requests) {
+        for (List<GivenCredit> request : requests) {
             judged.add(judge.judgeRequest(first, request.size()));
             first += request.size();
         }
@@ -55,10 +56,10 @@ final class CreditJudge {
     }
 
     private Judged judgeRequest(int first, int count) {
-        List<Credit> fresh = new ArrayList<>();
+        List<GivenCredit> fresh = new ArrayList<>();
         List<NotAccepted> others = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            Credit credit = credits.get(first + index);
+            GivenCredit credit = credits.get(first + index);
             NotAccepted objection = objection(index, credit, repeats.get(first + index));
             if (objection == null) {
                 fresh.add(credit);
@@ -71,7 +72,7 @@ final class CreditJudge {
         return new Judged(fresh, new Outcomes(others));
     }
 
-    private @Nullable NotAccepted objection(int index, Credit credit, @Nullable NotAccepted repeat) {
+    private @Nullable NotAccepted objection(int index, GivenCredit credit, @Nullable NotAccepted repeat) {
         if (repeat != null) {
             return new NotAccepted(index, repeat.outcome(), repeat.detail());
         }
@@ -88,7 +89,7 @@ final class CreditJudge {
                                 + " credits; send it again after that period's cut");
     }
 
-    private void takeId(Credit holder) {
+    private void takeId(GivenCredit holder) {
         for (int place : Objects.requireNonNull(placesById.get(holder.id()))) {
             repeats.put(place, NotAccepted.ofRepeat(place, holder, credits.get(place)));
         }

@@ -135,7 +135,8 @@ public final class CreditKeeper implements Concern {
                     return false;
                 }
                 enter.batches()
-                        .forEach(batch -> store.add(enter.stampMs(), batch.author(), Credit.unpack(batch.credits())));
+                        .forEach(batch ->
+                                store.add(enter.stampMs(), batch.author(), GivenCredit.unpack(batch.credits())));
             }
         }
         return true;
@@ -193,8 +194,8 @@ public final class CreditKeeper implements Concern {
         int today = calendar.periodOf(nextStampMs());
         int worldDay = calendar.periodOf(clock.worldMsOrRefuse());
         if (worldDay > today
-                && Credit.unpack(write.credits()).stream()
-                        .map(Credit::servicePeriod)
+                && GivenCredit.unpack(write.credits()).stream()
+                        .map(GivenCredit::servicePeriod)
                         .anyMatch(day -> day != null && day > today && day <= worldDay)) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,
@@ -214,7 +215,8 @@ public final class CreditKeeper implements Concern {
         return control.read(this::nextStampMs)
                 .thenCompose(stampMs -> query(
                         request.author(),
-                        book -> CreditJudge.judge(book, calendar, stampMs, List.of(Credit.unpack(request.credits())))
+                        book -> CreditJudge.judge(
+                                        book, calendar, stampMs, List.of(GivenCredit.unpack(request.credits())))
                                 .getFirst()
                                 .outcomes()));
     }

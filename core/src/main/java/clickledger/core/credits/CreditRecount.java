@@ -69,7 +69,7 @@ final class CreditRecount {
     }
 
     private void add(CreditEntry entry) {
-        Credit credit = entry.credit();
+        GivenCredit credit = entry.credit();
         uncheckedIds.add(credit.id());
         digest.update(lineOf(entry).getBytes(UTF_8));
         int shard = map.ledgerShardOf(credit.advertiserId()).index();
@@ -103,7 +103,7 @@ final class CreditRecount {
 
     /** docs/internals/credits.md specifies the bytes, which never change. */
     private static String lineOf(CreditEntry entry) {
-        Credit credit = entry.credit();
+        GivenCredit credit = entry.credit();
         return entry.number() + "," + entry.stampMs() + "," + credit.advertiserId() + "," + credit.amountMicros() + ","
                 + credit.kind().label() + "," + Objects.requireNonNullElse(credit.adId(), 0L) + ","
                 + (credit.servicePeriod() == null ? "" : BillingCalendar.name(credit.servicePeriod())) + ","

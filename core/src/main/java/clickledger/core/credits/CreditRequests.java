@@ -20,12 +20,12 @@ public final class CreditRequests {
      */
     @Format(value = "credits.store", since = 3)
     public record Store(String author, byte[] credits, boolean preview) implements Request<Outcomes> {
-        public static Store of(String author, List<Credit> credits, boolean preview) {
-            return new Store(author, Credit.pack(credits), preview);
+        public static Store of(String author, List<GivenCredit> credits, boolean preview) {
+            return new Store(author, GivenCredit.pack(credits), preview);
         }
 
         public int count() {
-            return Credit.unpack(credits).size();
+            return GivenCredit.unpack(credits).size();
         }
 
         @Override
@@ -55,7 +55,7 @@ public final class CreditRequests {
     public record NotAccepted(
             int index, Outcome outcome, @Nullable String detail) {
         /** Of a credit whose id {@code first} has taken. */
-        public static NotAccepted ofRepeat(int index, Credit first, Credit repeat) {
+        public static NotAccepted ofRepeat(int index, GivenCredit first, GivenCredit repeat) {
             return first.equals(repeat)
                     ? new NotAccepted(index, Outcome.DUPLICATE, null)
                     : new NotAccepted(

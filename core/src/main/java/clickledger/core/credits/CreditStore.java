@@ -44,7 +44,7 @@ final class CreditStore {
         return book;
     }
 
-    void add(long stampMs, String author, List<Credit> credits) {
+    void add(long stampMs, String author, List<GivenCredit> credits) {
         growTo(book.plus(stampMs, author, credits));
     }
 

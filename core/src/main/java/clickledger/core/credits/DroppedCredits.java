@@ -32,7 +32,7 @@ public record DroppedCredits(List<CreditEntry> entries, boolean isCommitted) imp
         List<CreditEntry> entries = new ArrayList<>();
         if (change instanceof CreditKeeper.Enter(long firstNumber, long stampMs, List<CreditKeeper.Batch> batches)) {
             for (CreditKeeper.Batch batch : batches) {
-                Credit.unpack(batch.credits())
+                GivenCredit.unpack(batch.credits())
                         .forEach(credit -> entries.add(
                                 new CreditEntry(firstNumber + entries.size(), stampMs, batch.author(), credit)));
             }
@@ -88,7 +88,7 @@ public record DroppedCredits(List<CreditEntry> entries, boolean isCommitted) imp
         for (int from = 0, to = 1; to <= entries.size(); to++) {
             String author = entries.get(from).author();
             if (to == entries.size() || !entries.get(to).author().equals(author)) {
-                List<Credit> credits = entries.subList(from, to).stream()
+                List<GivenCredit> credits = entries.subList(from, to).stream()
                         .map(CreditEntry::credit)
                         .toList();
                 requests.add(Store.of(author, credits, false));

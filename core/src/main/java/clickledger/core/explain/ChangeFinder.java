@@ -19,7 +19,7 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -183,7 +183,7 @@ record ChangeFinder(
         if (!stored.isEmpty()) {
             VerdictRow verdict = stored.getFirst();
             Change.Kind kind =
-                    verdict.verdict().action() == Verdict.Action.VOID ? Change.Kind.VOID : Change.Kind.REINSTATE;
+                    verdict.verdict().action() == FraudVerdict.Action.VOID ? Change.Kind.VOID : Change.Kind.REINSTATE;
             return untoldFlip(
                     verdict.verdict().clickId(), kind, new Moment(position, verdict.stampMs()), verdict, window);
         }

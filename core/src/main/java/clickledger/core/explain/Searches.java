@@ -18,8 +18,8 @@ import clickledger.core.explain.Search.VerdictRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.KeyRange;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ReplicaContext;
 import clickledger.core.replica.Request;
@@ -261,8 +261,8 @@ public record Searches(ReplicaContext context, ShardState shard, IdIndex ids, Su
     }
 
     private static VerdictRow withoutReasons(VerdictRow row) {
-        Verdict given = row.verdict();
-        Verdict brief = new Verdict(
+        FraudVerdict given = row.verdict();
+        FraudVerdict brief = new FraudVerdict(
                 given.verdictId(),
                 given.clickId(),
                 given.action(),

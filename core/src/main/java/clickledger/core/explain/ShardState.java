@@ -2,7 +2,7 @@ package clickledger.core.explain;
 
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.VoidStates;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -22,5 +22,5 @@ public interface ShardState {
     Search.Withdrawn withdrawnOf(String salt);
 
     /** The result tells on any thread where the void with a verdict's key was stored, or -1 if none holds it. */
-    ToLongFunction<Verdict> voidPositions();
+    ToLongFunction<FraudVerdict> voidPositions();
 }

@@ -8,7 +8,7 @@ import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.clicks.verdicts.Candidate;
 import clickledger.core.clicks.verdicts.NearClicks;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param voidPositions gives the position of the void with a verdict's key, or -1
  */
-record UntoldClicks(IdHistory history, ToLongFunction<Verdict> voidPositions) {
+record UntoldClicks(IdHistory history, ToLongFunction<FraudVerdict> voidPositions) {
     private static final int MAX_ATTEMPTS = 20_000;
 
     /** Of the clicks, none of which was stored after the turn. With no verdict, an attempt has ended a void's wait. */
@@ -43,7 +43,7 @@ record UntoldClicks(IdHistory history, ToLongFunction<Verdict> voidPositions) {
     }
 
     private @Nullable VerdictRow voidOf(VerdictRow verdict) {
-        if (verdict.verdict().action() == Verdict.Action.VOID) {
+        if (verdict.verdict().action() == FraudVerdict.Action.VOID) {
             return verdict;
         }
         long position = voidPositions.applyAsLong(verdict.verdict());
@@ -57,7 +57,7 @@ record UntoldClicks(IdHistory history, ToLongFunction<Verdict> voidPositions) {
     }
 
     private Optional<StoredAttempt> named(VerdictRow voiding, List<StoredAttempt> before) {
-        Verdict verdict = voiding.verdict();
+        FraudVerdict verdict = voiding.verdict();
         Long timeMs = verdict.eventTimeMs();
         if (timeMs == null) {
             return latest(before).filter(click -> hasAttemptWithinHorizon(click, voiding));

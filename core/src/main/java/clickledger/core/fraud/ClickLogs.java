@@ -9,8 +9,8 @@ import clickledger.core.explain.Search.ClickSum;
 import clickledger.core.io.FormatGate;
 import clickledger.core.mending.AfterCheck;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Futures;
@@ -72,7 +72,7 @@ record ClickLogs(
     }
 
     /** Any that are of a new shard by now are passed on to that. */
-    CompletableFuture<Stored> store(ShardId shard, List<Verdict> verdicts) {
+    CompletableFuture<Stored> store(ShardId shard, List<FraudVerdict> verdicts) {
         return call(shard, new StoreVerdicts(verdicts, List.of(), true));
     }
 

@@ -6,7 +6,7 @@ import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.explain.Search;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +39,7 @@ record LateVoids(ClickLogs logs, Rule rule, Work work, ByShard<List<Long>> outbo
         }
         return logs.verdicts(shard, rule.author(), work.voidsFrom().get(shard), end.position(), row -> {
                     Long timeMs = row.verdict().eventTimeMs();
-                    if (row.verdict().action() == Verdict.Action.VOID
+                    if (row.verdict().action() == FraudVerdict.Action.VOID
                             && timeMs != null
                             && reaches(row.stampMs(), timeMs)) {
                         late.remove(new ClickKey(row.verdict().clickId(), timeMs));

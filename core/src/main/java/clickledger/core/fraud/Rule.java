@@ -1,6 +1,6 @@
 package clickledger.core.fraud;
 
-import static clickledger.core.model.Verdict.RULE_AUTHOR_PREFIX;
+import static clickledger.core.model.FraudVerdict.RULE_AUTHOR_PREFIX;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Since;

@@ -12,7 +12,7 @@ import clickledger.core.fraud.RuleTable.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.FairQueue;
 import clickledger.core.replica.Loop;
@@ -355,14 +355,14 @@ final class RuleRunner {
                                 .thenApply(_ -> found.nextPosition()));
     }
 
-    private static List<Verdict> retractions(List<VerdictRow> rows, Rule.Reasons why) {
+    private static List<FraudVerdict> retractions(List<VerdictRow> rows, Rule.Reasons why) {
         return rows.stream()
                 .map(VerdictRow::verdict)
-                .filter(given -> given.action() == Verdict.Action.VOID)
-                .map(given -> new Verdict(
+                .filter(given -> given.action() == FraudVerdict.Action.VOID)
+                .map(given -> new FraudVerdict(
                         given.verdictId(),
                         given.clickId(),
-                        Verdict.Action.RETRACT,
+                        FraudVerdict.Action.RETRACT,
                         why.reason(),
                         null,
                         given.author(),
@@ -379,7 +379,7 @@ final class RuleRunner {
                 .thenApply(_ -> 0L);
     }
 
-    private CompletableFuture<Done> store(ShardId shard, List<Verdict> retractions) {
+    private CompletableFuture<Done> store(ShardId shard, List<FraudVerdict> retractions) {
         CompletableFuture<Done> done = completedFuture(Done.DONE);
         return retractions.isEmpty()
                 ? done

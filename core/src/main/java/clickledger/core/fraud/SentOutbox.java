@@ -8,8 +8,8 @@ import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.model.ByShard;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.ShardId;
 import java.util.ArrayList;
@@ -108,9 +108,9 @@ final class SentOutbox {
                 String verdictId = rule.verdictId(clicks.get(place).eventTimeMs(), round);
                 List<String> retractors = read.ids().get(place).verdicts().stream()
                         .map(AnsweredVerdict::verdict)
-                        .filter(told -> told.action() == Verdict.Action.RETRACT
+                        .filter(told -> told.action() == FraudVerdict.Action.RETRACT
                                 && told.verdictId().equals(verdictId))
-                        .map(Verdict::author)
+                        .map(FraudVerdict::author)
                         .distinct()
                         .toList();
                 if (retractors.equals(List.of(rule.author()))) {
@@ -122,11 +122,11 @@ final class SentOutbox {
     }
 
     /** The event time in its id tells apart two clicks that had one id, days apart. */
-    private Verdict voidOf(Rule rule, ClickKey click) {
-        return new Verdict(
+    private FraudVerdict voidOf(Rule rule, ClickKey click) {
+        return new FraudVerdict(
                 rule.verdictId(click.eventTimeMs(), round),
                 click.clickId(),
-                Verdict.Action.VOID,
+                FraudVerdict.Action.VOID,
                 rule.terms().reason(),
                 click.eventTimeMs(),
                 rule.author(),

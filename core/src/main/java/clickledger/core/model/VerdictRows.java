@@ -21,9 +21,9 @@ public final class VerdictRows {
 
     private VerdictRows() {}
 
-    public static void append(ByteWriter rows, Verdict verdict) {
+    public static void append(ByteWriter rows, FraudVerdict verdict) {
         Long eventTimeMs = verdict.eventTimeMs();
-        int action = verdict.action() == Verdict.Action.RETRACT ? RETRACTS : 0;
+        int action = verdict.action() == FraudVerdict.Action.RETRACT ? RETRACTS : 0;
         Long advertiserId = verdict.advertiserId();
         rows.writeByte(action
                 | (eventTimeMs == null ? 0 : HAS_EVENT_TIME)
@@ -45,18 +45,18 @@ public final class VerdictRows {
         }
     }
 
-    public static Verdict read(ByteReader rows) {
+    public static FraudVerdict read(ByteReader rows) {
         int flags = rows.readByte();
         String verdictId = requireNonNull(readText(rows));
         String clickId = requireNonNull(readText(rows));
         String reason = readText(rows);
         String author = requireNonNull(readText(rows));
         Long eventTimeMs = (flags & HAS_EVENT_TIME) == 0 ? null : rows.readSigned();
-        Verdict.Action action = (flags & RETRACTS) == 0 ? Verdict.Action.VOID : Verdict.Action.RETRACT;
+        FraudVerdict.Action action = (flags & RETRACTS) == 0 ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT;
         Long advertiserId = (flags & HAS_ADVERTISER) == 0 ? null : rows.readUnsigned();
         String publicReason = (flags & HAS_PUBLIC_REASON) == 0 ? null : readText(rows);
         int rulesVersion = 1 + (flags >> VERSION_SHIFT);
-        return new Verdict(
+        return new FraudVerdict(
                 verdictId, clickId, action, reason, eventTimeMs, author, advertiserId, publicReason, rulesVersion);
     }
 

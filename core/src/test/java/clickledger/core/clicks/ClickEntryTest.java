@@ -15,7 +15,7 @@ import clickledger.core.migration.Migration;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import java.util.HexFormat;
 import java.util.List;
@@ -121,8 +121,10 @@ class ClickEntryTest {
     }
 
     private static Writes writes(Boundaries boundaries, EntryDigest digest, Links links) {
-        Verdict retraction = new Verdict("v2", "c0", Verdict.Action.RETRACT, null, null, "analyst", null, null, 1);
-        Verdict verdict = new Verdict("v1", "c0", Verdict.Action.VOID, "färm", 5L, "analyst", null, null, 1);
+        FraudVerdict retraction =
+                new FraudVerdict("v2", "c0", FraudVerdict.Action.RETRACT, null, null, "analyst", null, null, 1);
+        FraudVerdict verdict =
+                new FraudVerdict("v1", "c0", FraudVerdict.Action.VOID, "färm", 5L, "analyst", null, null, 1);
         List<Writes.Found> found = List.of(new Writes.Found(1, new Charge(17, 4211, 5, 250_000), 0));
         Writes.VerdictGroup group = new Writes.VerdictGroup(List.of(retraction, verdict), 990, found);
         Repeats repeats = new Repeats(new int[] {0, 300}, new int[] {-2, 70_000}, new int[] {9});

@@ -9,8 +9,8 @@ import clickledger.core.clicks.verdicts.Moment;
 import clickledger.core.clicks.verdicts.ToldVerdict;
 import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.ledger.WindowDigest;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class VoidsDigestTest {
                         new ToldVerdict(retracted, ItemStatus.ACCEPTED, null, null, null, false),
                         new ToldVerdict(again, ItemStatus.ACCEPTED, click, again, null, false)),
                 List.of(click));
-        Verdict verdict = new Verdict("second", "c", Verdict.Action.VOID, null, CLICKED_MS, "analyst");
+        FraudVerdict verdict = new FraudVerdict("second", "c", FraudVerdict.Action.VOID, null, CLICKED_MS, "analyst");
         long endMs = again.stampMs() + DAY_MS;
 
         VoidsDigest digest = VoidsDigest.of(

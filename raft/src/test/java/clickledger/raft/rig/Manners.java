@@ -13,8 +13,8 @@ import clickledger.raft.Write;
 public final class Manners {
     private Manners() {}
 
-    public static void check(Machine sender, Letter letter, Tuning tuning) {
-        Disk disk = sender.disk();
+    public static void check(MemberHost sender, Letter letter, Tuning tuning) {
+        MemberDisk disk = sender.disk();
         switch (letter.message()) {
             case Message.Vote vote -> {
                 require(hasVoted(disk, vote.term(), sender.id()), "a candidate's term is not durable", letter);
@@ -45,11 +45,11 @@ public final class Manners {
                 && log.baseAt(index).term() == term;
     }
 
-    private static boolean hasVoted(Disk disk, long term, MemberId member) {
+    private static boolean hasVoted(MemberDisk disk, long term, MemberId member) {
         return disk.ballot().term() > term || disk.ballot().equals(new Write.Ballot(term, member));
     }
 
-    private static void checkFlow(Machine sender, Letter letter, Message.Append append, Tuning tuning) {
+    private static void checkFlow(MemberHost sender, Letter letter, Message.Append append, Tuning tuning) {
         require(sender.leads(), "a member that doesn't lead sends entries", letter);
         long acknowledged = sender.raft().leader().followers().stream()
                 .filter(follower -> follower.id().equals(letter.to()))

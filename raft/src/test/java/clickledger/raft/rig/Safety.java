@@ -16,8 +16,8 @@ import java.util.function.LongConsumer;
 public final class Safety {
     private record Seen(Log log, long commitIndex) {}
 
-    private final Collection<Machine> machines;
-    private final History committed;
+    private final Collection<MemberHost> machines;
+    private final ModelLog committed;
 
     /** For each committed entry, the term of the member that first knew it to be. */
     private final List<Long> commitTerms = new ArrayList<>();
@@ -25,13 +25,13 @@ public final class Safety {
     private final Map<Long, Object> leaders = new HashMap<>();
     private final Map<MemberId, Seen> seen = new HashMap<>();
 
-    public Safety(Base founding, Collection<Machine> machines) {
+    public Safety(Base founding, Collection<MemberHost> machines) {
         this.machines = machines;
-        committed = new History(founding, new ArrayList<>());
+        committed = new ModelLog(founding, new ArrayList<>());
     }
 
     /** All that any member has ever taken for committed. */
-    public History committed() {
+    public ModelLog committed() {
         return committed;
     }
 
@@ -39,7 +39,7 @@ public final class Safety {
         return leaders.size();
     }
 
-    public void inspect(Machine machine) {
+    public void inspect(MemberHost machine) {
         long known = committed.lastIndex();
         checkCommits(machine);
         checkVoters(machine);
@@ -61,7 +61,7 @@ public final class Safety {
         };
     }
 
-    private void checkCommits(Machine machine) {
+    private void checkCommits(MemberHost machine) {
         Log log = machine.log();
         Seen before = seen.get(machine.id());
         long checked = before == null || before.log() != log ? -1 : before.commitIndex();
@@ -81,7 +81,7 @@ public final class Safety {
         }
     }
 
-    private void checkVoters(Machine machine) {
+    private void checkVoters(MemberHost machine) {
         Log log = machine.log();
         long index = log.lastIndex();
         while (index > log.commitIndex() && !(log.entry(index) instanceof Entry.Change)) {
@@ -93,7 +93,7 @@ public final class Safety {
         require(logged.equals(log.voters()), "a member's voters are not its log's", machine);
     }
 
-    private void checkLeader(Machine machine) {
+    private void checkLeader(MemberHost machine) {
         long term = machine.raft().term();
         Object earlier = leaders.putIfAbsent(term, machine.raft().leader());
         if (earlier != null) {
@@ -109,7 +109,7 @@ public final class Safety {
 
     /** All machines could lose power now, and any of them could then stand. This saves waiting for that to happen. */
     private void checkDisks() {
-        Map<MemberId, History> disks = new HashMap<>();
+        Map<MemberId, ModelLog> disks = new HashMap<>();
         // One in doubt would first have to find its floor.
         machines.stream()
                 .filter(machine -> machine.disk().hasBootMark())
@@ -119,10 +119,10 @@ public final class Safety {
     }
 
     /** Whether a member that lacks this entry would get the votes that it needs. */
-    public static boolean couldBeLost(long index, long term, Map<MemberId, History> disks) {
+    public static boolean couldBeLost(long index, long term, Map<MemberId, ModelLog> disks) {
         return disks.values().stream()
                 .filter(candidate -> !candidate.holds(index, term))
-                .anyMatch(candidate -> History.isQuorum(
+                .anyMatch(candidate -> ModelLog.isQuorum(
                         candidate.voters(),
                         disks.keySet().stream()
                                 .filter(voter -> disks.get(voter).wouldVoteFor(candidate))

@@ -41,10 +41,10 @@ public final class Story {
 
     public static final long UNANSWERED = -2;
 
-    private final List<Machine> machines = new ArrayList<>();
+    private final List<MemberHost> machines = new ArrayList<>();
     private final List<Letter> mail = new ArrayList<>();
     private final List<Question> questions = new ArrayList<>();
-    private final Machine.World world = new Watch();
+    private final MemberHost.World world = new Watch();
     private final Tuning tuning;
     private final Base founding;
     private final Safety safety;
@@ -64,24 +64,24 @@ public final class Story {
         ids.forEach(id -> add(id, founding));
     }
 
-    public Machine founder(int node) {
+    public MemberHost founder(int node) {
         return machines.get(node - 1);
     }
 
     /** A new incarnation with an empty log. */
-    public Machine newcomer(int node) {
+    public MemberHost newcomer(int node) {
         return add(new MemberId(node, 1 + machines.size()), Base.EMPTY);
     }
 
     // Letters.
 
     /** What is on its way from one to the other. */
-    public List<Message> mail(Machine from, Machine to) {
+    public List<Message> mail(MemberHost from, MemberHost to) {
         return letters(from, to).stream().map(Letter::message).toList();
     }
 
     /** Takes out what is on its way, to be lost or delivered later. */
-    public List<Letter> intercept(Machine from, Machine to) {
+    public List<Letter> intercept(MemberHost from, MemberHost to) {
         List<Letter> taken = letters(from, to);
         mail.removeAll(taken);
         return taken;
@@ -97,13 +97,13 @@ public final class Story {
                 .forEach(machine -> machine.receive(letter)));
     }
 
-    public void deliver(Machine from, Machine to) {
+    public void deliver(MemberHost from, MemberHost to) {
         deliver(intercept(from, to));
     }
 
     /** One trip there and back, with a sync at the far end. */
-    public void roundTrip(Machine from, Machine... others) {
-        for (Machine other : others) {
+    public void roundTrip(MemberHost from, MemberHost... others) {
+        for (MemberHost other : others) {
             deliver(from, other);
             other.sync();
             deliver(other, from);
@@ -111,11 +111,11 @@ public final class Story {
     }
 
     /** These sync and talk until nothing is left to do. No time passes. */
-    public void settle(Machine... side) {
+    public void settle(MemberHost... side) {
         List<MemberId> ids = ids(side);
         List<Letter> letters;
         do {
-            Stream.of(side).forEach(Machine::sync);
+            Stream.of(side).forEach(MemberHost::sync);
             letters = mail.stream()
                     .filter(it -> ids.contains(it.from()) && ids.contains(it.to()))
                     .toList();
@@ -126,17 +126,17 @@ public final class Story {
 
     // Time.
 
-    public void tick(int ticks, Machine... some) {
+    public void tick(int ticks, MemberHost... some) {
         for (int i = 0; i < ticks; i++) {
-            Stream.of(some).forEach(Machine::tick);
+            Stream.of(some).forEach(MemberHost::tick);
         }
     }
 
     /** Time passes for these, with heartbeats and a sound network among them. What they send to others is lost. */
-    public void run(int ticks, Machine... side) {
+    public void run(int ticks, MemberHost... side) {
         List<MemberId> ids = ids(side);
         for (int i = 0; i < ticks; i++) {
-            for (Machine machine : side) {
+            for (MemberHost machine : side) {
                 machine.tick();
                 machine.tell(RaftLeader::heartbeat);
                 settle(side);
@@ -146,16 +146,16 @@ public final class Story {
     }
 
     /** Runs these until one of them leads with settled voters, and gives it. */
-    public Machine awaitLeader(Machine... side) {
+    public MemberHost awaitLeader(MemberHost... side) {
         run(QUORUM_TICKS + 10 * ELECTION_TICKS, side);
-        List<Machine> leaders = Stream.of(side).filter(Machine::leads).toList();
+        List<MemberHost> leaders = Stream.of(side).filter(MemberHost::leads).toList();
         assertThat(leaders).as("leaders").hasSize(1);
         assertThat(leaders.getFirst().log().hasSettledVoters()).as("settled").isTrue();
         return leaders.getFirst();
     }
 
     /** Its timer runs out, so that it asks for pre-votes. A leader first finds that it has no quorum. */
-    public void timeOut(Machine member) {
+    public void timeOut(MemberHost member) {
         member.sync();
         int before = mail.size();
         tickUntil(
@@ -165,13 +165,13 @@ public final class Story {
     }
 
     /** Each has heard no leader for so long that it would grant a pre-vote. All mail is lost meanwhile. */
-    public void forgetLeader(Machine... members) {
+    public void forgetLeader(MemberHost... members) {
         Stream.of(members).forEach(this::timeOut);
         loseAllMail();
     }
 
     /** It gets these voters' pre-votes and votes, if they give them. What it sends as a leader is still on its way. */
-    public void campaign(Machine candidate, Machine... voters) {
+    public void campaign(MemberHost candidate, MemberHost... voters) {
         forgetLeader(candidate);
         forgetLeader(voters);
         // The first round may only teach it their term.
@@ -196,7 +196,7 @@ public final class Story {
     }
 
     /** It wins, and these have its whole log and know that it is committed. All other mail is lost. */
-    public void elect(Machine candidate, Machine... voters) {
+    public void elect(MemberHost candidate, MemberHost... voters) {
         campaign(candidate, voters);
         assertThat(candidate.leads()).as("%s leads", candidate).isTrue();
         spread(candidate, voters);
@@ -204,29 +204,29 @@ public final class Story {
 
     // Doubt.
 
-    public void putBack(Machine member, Disk.Image image) {
+    public void putBack(MemberHost member, MemberDisk.Image image) {
         member.crash();
         member.disk().bootFrom(image);
         member.start();
     }
 
-    public void reboot(Machine member) {
+    public void reboot(MemberHost member) {
         putBack(member, member.disk().image());
     }
 
     /** Time passes for a member in doubt until it asks. */
-    public Question question(Machine asker) {
+    public Question question(MemberHost asker) {
         questions.clear();
         tickUntil(asker, () -> !questions.isEmpty());
         return questions.getLast();
     }
 
     /** Each gets the question, and syncs. A leader answers only once its heartbeats have been. */
-    public void answer(Question question, Machine... witnesses) {
-        for (Machine witness : witnesses) {
+    public void answer(Question question, MemberHost... witnesses) {
+        for (MemberHost witness : witnesses) {
             if (!witness.equals(question.asker())) {
                 List<Long> lost = machines.stream()
-                        .map(Machine::id)
+                        .map(MemberHost::id)
                         .filter(id -> id.node() == witness.id().node())
                         .map(MemberId::incarnation)
                         .toList();
@@ -237,7 +237,7 @@ public final class Story {
     }
 
     /** These answer all its questions, for as long as several surveys take. */
-    public void inquire(Machine asker, Machine... witnesses) {
+    public void inquire(MemberHost asker, MemberHost... witnesses) {
         questions.clear();
         for (int ticks = 0; ticks < 5 * ELECTION_TICKS && !asker.disk().hasBootMark(); ticks++) {
             asker.tick();
@@ -249,12 +249,12 @@ public final class Story {
     }
 
     /** Likewise, and that is enough. */
-    public void prove(Machine asker, Machine... witnesses) {
+    public void prove(MemberHost asker, MemberHost... witnesses) {
         inquire(asker, witnesses);
         assertThat(asker.disk().hasBootMark()).as("%s is proven", asker).isTrue();
     }
 
-    public void proveByLeader(Machine asker, Machine leader, Machine... followers) {
+    public void proveByLeader(MemberHost asker, MemberHost leader, MemberHost... followers) {
         answer(question(asker), leader);
         roundTrip(leader, followers);
         prove(asker);
@@ -262,39 +262,40 @@ public final class Story {
 
     // Requests.
 
-    public void propose(Machine leader, String... texts) {
+    public void propose(MemberHost leader, String... texts) {
         for (String text : texts) {
             assertThat(tryPropose(leader, text)).as("%s takes %s", leader, text).isTrue();
         }
     }
 
-    public boolean tryPropose(Machine leader, String text) {
-        return leader.ask(lead -> lead.propose(new Text(text, 0)));
+    public boolean tryPropose(MemberHost leader, String text) {
+        return leader.ask(lead -> lead.propose(new TextCommand(text, 0)));
     }
 
     /** These get the leader's whole log and its commit index. All other mail is lost. */
-    public void spread(Machine leader, Machine... followers) {
-        Machine[] side = Stream.concat(Stream.of(leader), Stream.of(followers)).toArray(Machine[]::new);
+    public void spread(MemberHost leader, MemberHost... followers) {
+        MemberHost[] side =
+                Stream.concat(Stream.of(leader), Stream.of(followers)).toArray(MemberHost[]::new);
         settle(side);
         leader.tell(RaftLeader::heartbeat);
         settle(side);
         loseAllMail();
     }
 
-    public boolean changeVoters(Machine leader, Machine... voters) {
+    public boolean changeVoters(MemberHost leader, MemberHost... voters) {
         return leader.ask(lead -> lead.changeVoters(ids(voters)));
     }
 
-    public void setLearners(Machine leader, Machine... learners) {
+    public void setLearners(MemberHost leader, MemberHost... learners) {
         leader.tell(lead -> lead.setLearners(ids(learners)));
     }
 
-    public boolean transfer(Machine leader, Machine heir) {
+    public boolean transfer(MemberHost leader, MemberHost heir) {
         return leader.ask(lead -> lead.transfer(heir.id()));
     }
 
     /** Holds {@link #UNANSWERED} until the leader gives the read its index. */
-    public AtomicLong read(Machine leader) {
+    public AtomicLong read(MemberHost leader) {
         AtomicLong answer = new AtomicLong(UNANSWERED);
         assertThat(leader.ask(lead -> lead.read(safety.beginRead(answer::set))))
                 .as("%s takes a read", leader)
@@ -305,16 +306,16 @@ public final class Story {
     // What members hold.
 
     /** The commands that are in its log and that it knows to be committed. */
-    public static List<String> committed(Machine member) {
+    public static List<String> committed(MemberHost member) {
         return commands(member.log(), member.log().commitIndex());
     }
 
-    public static List<String> logged(Machine member) {
+    public static List<String> logged(MemberHost member) {
         return commands(member.log(), member.log().lastIndex());
     }
 
-    public static List<MemberId> ids(Machine... members) {
-        return Stream.of(members).map(Machine::id).toList();
+    public static List<MemberId> ids(MemberHost... members) {
+        return Stream.of(members).map(MemberHost::id).toList();
     }
 
     private static List<String> commands(Log log, long lastIndex) {
@@ -326,37 +327,37 @@ public final class Story {
                 .toList();
     }
 
-    private Machine add(MemberId id, Base base) {
-        Machine machine = new Machine(id, DurableState.startingAt(base), tuning, world);
+    private MemberHost add(MemberId id, Base base) {
+        MemberHost machine = new MemberHost(id, DurableState.startingAt(base), tuning, world);
         machines.add(machine);
         machine.start();
         return machine;
     }
 
-    private List<Letter> letters(Machine from, Machine to) {
+    private List<Letter> letters(MemberHost from, MemberHost to) {
         return mail.stream()
                 .filter(it -> it.from().equals(from.id()) && it.to().equals(to.id()))
                 .toList();
     }
 
-    private static void tickUntil(Machine member, BooleanSupplier condition) {
+    private static void tickUntil(MemberHost member, BooleanSupplier condition) {
         for (int ticks = 0; !condition.getAsBoolean(); ticks++) {
             assertThat(ticks).as("ticks until %s stands", member).isLessThan(20 * ELECTION_TICKS);
             member.tick();
         }
     }
 
-    private final class Watch implements Machine.World {
+    private final class Watch implements MemberHost.World {
         private final SplittableRandom random = new SplittableRandom(1);
 
         @Override
-        public void sent(Machine machine, Letter letter) {
+        public void sent(MemberHost machine, Letter letter) {
             Manners.check(machine, letter, tuning);
             mail.add(letter);
         }
 
         @Override
-        public void wrote(Machine machine, Write write) {}
+        public void wrote(MemberHost machine, Write write) {}
 
         @Override
         public int inquired(Question question) {
@@ -365,7 +366,7 @@ public final class Story {
         }
 
         @Override
-        public void stepped(Machine machine) {
+        public void stepped(MemberHost machine) {
             safety.inspect(machine);
         }
 

@@ -24,10 +24,10 @@ import java.util.stream.Stream;
 final class Fingerprint {
     /** Each says only when something happens, or how often it has. The search lets everything happen at any time. */
     private static final Set<String> IGNORED = Set.of(
-            "Machine.world",
-            "Machine.latestLead",
-            "Machine.wantedCheckpoint",
-            "Disk.syncedWrites",
+            "MemberHost.world",
+            "MemberHost.latestLead",
+            "MemberHost.wantedCheckpoint",
+            "MemberDisk.syncedWrites",
             "Raft.timer",
             "Following.leader",
             "Follower.silentTicks",

@@ -1,7 +1,7 @@
 package clickledger.raft.search;
 
 import clickledger.raft.MemberId;
-import clickledger.raft.rig.History;
+import clickledger.raft.rig.ModelLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +21,12 @@ final class MemberStates {
     /** Equal states are one object. */
     static final class State {
         final MemberId member;
-        final History disk;
+        final ModelLog disk;
         private final State parent;
-        private final Event cause;
+        private final MemberEvent cause;
         private volatile Step[] steps = new Step[0];
 
-        private State(Replay replay, State parent, Event cause) {
+        private State(Replay replay, State parent, MemberEvent cause) {
             member = replay.machine.id();
             disk = replay.machine.disk().history().copy();
             this.parent = parent;
@@ -42,8 +42,8 @@ final class MemberStates {
 
     private final Bounds bounds;
     private final Map<UUID, State> states = new ConcurrentHashMap<>();
-    private final Map<Event, Integer> numbers = new ConcurrentHashMap<>();
-    private final List<Event> events = new CopyOnWriteArrayList<>();
+    private final Map<MemberEvent, Integer> numbers = new ConcurrentHashMap<>();
+    private final List<MemberEvent> events = new CopyOnWriteArrayList<>();
 
     MemberStates(Bounds bounds) {
         this.bounds = bounds;
@@ -57,7 +57,7 @@ final class MemberStates {
         return intern(new Replay(bounds, member), null, null);
     }
 
-    int number(Event event) {
+    int number(MemberEvent event) {
         return numbers.computeIfAbsent(event, _ -> {
             synchronized (events) {
                 events.add(event);
@@ -66,7 +66,7 @@ final class MemberStates {
         });
     }
 
-    Event event(int number) {
+    MemberEvent event(int number) {
         return events.get(number);
     }
 
@@ -77,7 +77,7 @@ final class MemberStates {
             return known[event];
         }
         Replay replay = new Replay(bounds, from.member);
-        List<Event> past = new ArrayList<>();
+        List<MemberEvent> past = new ArrayList<>();
         for (State state = from; state.parent != null; state = state.parent) {
             past.add(state.cause);
         }
@@ -91,7 +91,7 @@ final class MemberStates {
         return step;
     }
 
-    private State intern(Replay replay, State parent, Event cause) {
+    private State intern(Replay replay, State parent, MemberEvent cause) {
         return states.computeIfAbsent(replay.fingerprint(), _ -> new State(replay, parent, cause));
     }
 }

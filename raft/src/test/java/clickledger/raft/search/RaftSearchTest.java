@@ -31,7 +31,7 @@ class RaftSearchTest {
     void noStateBreaksAGuarantee(String line) {
         Bounds bounds = Bounds.parse(line);
 
-        Search.Result result = new Search(bounds).run();
+        StateSearch.Result result = new StateSearch(bounds).run();
 
         System.out.println(line + ": " + result);
         // Each term has a first entry, and each change has two, so a search that commits fewer has been cut short.

@@ -11,23 +11,23 @@ import clickledger.raft.Raft;
 import clickledger.raft.Tuning;
 import clickledger.raft.Write;
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
-import clickledger.raft.rig.Text;
-import clickledger.raft.search.Event.Chance;
+import clickledger.raft.rig.MemberHost;
+import clickledger.raft.rig.TextCommand;
+import clickledger.raft.search.MemberEvent.Chance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
 
 /** One real member, which is brought into a state by the events that first led to it. */
-final class Replay implements Machine.World {
+final class Replay implements MemberHost.World {
     /** Timers take one tick, nobody is loyal, and a leader steps down only when it is told to. */
     private static final Tuning TUNING = new Tuning(1, 0, 0, Integer.MAX_VALUE, 1, Log.ENTRY_BYTES, 1 << 20);
 
-    final Machine machine;
+    final MemberHost machine;
 
     /** What the latest event left behind. */
-    final List<Event> traces = new ArrayList<>();
+    final List<MemberEvent> traces = new ArrayList<>();
 
     private final Bounds bounds;
     private long writes;
@@ -36,24 +36,24 @@ final class Replay implements Machine.World {
     Replay(Bounds bounds, MemberId id) {
         this.bounds = bounds;
         Base founding = Base.founding(Bounds.ids(bounds.voters().getFirst()));
-        machine = new Machine(
+        machine = new MemberHost(
                 id, DurableState.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY), TUNING, this);
         machine.start();
     }
 
     /** Says whether the member is still within the bounds. */
-    boolean apply(Event event) {
+    boolean apply(MemberEvent event) {
         traces.clear();
         switch (event) {
             case Chance chance -> take(chance);
-            case Event.Sent(Letter letter) -> machine.receive(letter);
-            case Event.Transfer(MemberId heir) -> machine.ask(leader -> leader.transfer(heir));
-            case Event.Read(long floor) -> read(floor);
-            case Event.Saved(Base checkpoint) -> {
+            case MemberEvent.Sent(Letter letter) -> machine.receive(letter);
+            case MemberEvent.Transfer(MemberId heir) -> machine.ask(leader -> leader.transfer(heir));
+            case MemberEvent.Read(long floor) -> read(floor);
+            case MemberEvent.Saved(Base checkpoint) -> {
                 machine.save(checkpoint);
                 machine.restore();
             }
-            case Event.Led _, Event.Committed _ -> throw new IllegalArgumentException(event.toString());
+            case MemberEvent.Led _, MemberEvent.Committed _ -> throw new IllegalArgumentException(event.toString());
         }
         while (!isAmong(bounds.slow()) && machine.disk().unsyncedWrites() > 0) {
             machine.sync();
@@ -76,11 +76,12 @@ final class Replay implements Machine.World {
             case SYNC -> machine.sync(Math.min(1, machine.disk().unsyncedWrites()));
             case CRASH -> crash(-1);
             case CRASH_AFTER_TRUNCATING -> crash(0);
-            case PROPOSE -> machine.ask(leader -> commands() < bounds.commands() && leader.propose(new Text("x", 0)));
+            case PROPOSE ->
+                machine.ask(leader -> commands() < bounds.commands() && leader.propose(new TextCommand("x", 0)));
             case CHANGE_VOTERS -> changeVoters();
             case TRIM -> {
                 machine.trim(machine.log().commitIndex());
-                traces.add(new Event.Saved(machine.disk().checkpoint()));
+                traces.add(new MemberEvent.Saved(machine.disk().checkpoint()));
             }
         }
     }
@@ -136,23 +137,23 @@ final class Replay implements Machine.World {
     }
 
     @Override
-    public void sent(Machine sender, Letter letter) {
-        traces.add(new Event.Sent(letter));
+    public void sent(MemberHost sender, Letter letter) {
+        traces.add(new MemberEvent.Sent(letter));
     }
 
     @Override
-    public void wrote(Machine writer, Write write) {
+    public void wrote(MemberHost writer, Write write) {
         writes++;
     }
 
     @Override
-    public void stepped(Machine member) {
+    public void stepped(MemberHost member) {
         if (member.leads()) {
-            traces.add(new Event.Led(member.raft().term(), member.id()));
+            traces.add(new MemberEvent.Led(member.raft().term(), member.id()));
         }
         Log log = member.log();
         for (long index = log.baseIndex() + 1; index <= log.commitIndex(); index++) {
-            traces.add(new Event.Committed(index, log.entry(index)));
+            traces.add(new MemberEvent.Committed(index, log.entry(index)));
         }
     }
 

@@ -3,8 +3,8 @@ package clickledger.raft.simulation;
 import clickledger.raft.Log;
 import clickledger.raft.MemberId;
 import clickledger.raft.RaftLeader;
-import clickledger.raft.rig.Machine;
-import clickledger.raft.rig.Text;
+import clickledger.raft.rig.MemberHost;
+import clickledger.raft.rig.TextCommand;
 import clickledger.raft.simulation.Simulation.Host;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +25,7 @@ final class Clients {
 
     void work(Host host) {
         Weather weather = world.weather;
-        Machine machine = host.machine;
+        MemberHost machine = host.machine;
         while (world.chance(weather.proposals() * 0.6)) {
             propose(host);
         }
@@ -57,7 +57,8 @@ final class Clients {
     }
 
     boolean propose(Host host) {
-        Text command = new Text("c" + commands++, world.random.nextInt(4) == 0 ? world.random.nextInt(3000) : 0);
+        TextCommand command =
+                new TextCommand("c" + commands++, world.random.nextInt(4) == 0 ? world.random.nextInt(3000) : 0);
         return host.machine.ask(leader -> leader.propose(command));
     }
 

@@ -1,7 +1,7 @@
 package clickledger.raft.simulation;
 
 import clickledger.raft.MemberId;
-import clickledger.raft.rig.Disk;
+import clickledger.raft.rig.MemberDisk;
 import clickledger.raft.simulation.Simulation.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +11,7 @@ import java.util.Map;
 /** Reboots machines that have crashed, some from an earlier image. The next one forgets only once the last is proven. */
 final class Images {
     private final Simulation world;
-    private final Map<MemberId, List<Disk.Image>> taken = new HashMap<>();
+    private final Map<MemberId, List<MemberDisk.Image>> taken = new HashMap<>();
     private Host forgetful;
 
     Images(Simulation world) {
@@ -23,8 +23,8 @@ final class Images {
     }
 
     void take(Host host) {
-        List<Disk.Image> own = taken.computeIfAbsent(host.id(), _ -> new ArrayList<>());
-        Disk.Image image = host.machine.disk().image();
+        List<MemberDisk.Image> own = taken.computeIfAbsent(host.id(), _ -> new ArrayList<>());
+        MemberDisk.Image image = host.machine.disk().image();
         if (own.isEmpty() || !own.getLast().equals(image)) {
             own.add(image);
         }
@@ -32,15 +32,15 @@ final class Images {
 
     /** A lone voter has nobody to prove it, so it is never put back. */
     void afterCrash(Host host) {
-        Disk disk = host.machine.disk();
+        MemberDisk disk = host.machine.disk();
         boolean mayForget = world.weather.founders() > 1
                 && (forgetful == null
                         || forgetful == host
                         || forgetful.machine.disk().hasBootMark());
         if (mayForget && world.chance(0.7)) {
             take(host);
-            List<Disk.Image> own = taken.get(host.id()).reversed();
-            Disk.Image old = own.get(world.random.nextInt(Math.min(own.size(), world.any(List.of(2, 4, 1000)))));
+            List<MemberDisk.Image> own = taken.get(host.id()).reversed();
+            MemberDisk.Image old = own.get(world.random.nextInt(Math.min(own.size(), world.any(List.of(2, 4, 1000)))));
             world.note(host.id() + " is put back to " + old.ballot() + " and entry "
                     + old.log().lastIndex());
             disk.bootFrom(old);

@@ -5,7 +5,7 @@ import clickledger.raft.MemberId;
 import clickledger.raft.Raft;
 import clickledger.raft.RaftLeader;
 import clickledger.raft.Voters;
-import clickledger.raft.rig.History;
+import clickledger.raft.rig.ModelLog;
 import clickledger.raft.rig.Safety;
 import clickledger.raft.simulation.Simulation.Host;
 import java.util.ArrayList;
@@ -80,10 +80,10 @@ final class Recovery {
 
     /** Whether the others are a quorum of the committed voters, and of any later ones that a log may still bring in. */
     private boolean canSpare(Host spared) {
-        History committed = world.safety.committed();
+        ModelLog committed = world.safety.committed();
         List<Voters> possible = new ArrayList<>(List.of(committed.voters()));
         for (Host host : alive) {
-            History disk = host.machine.disk().history();
+            ModelLog disk = host.machine.disk().history();
             for (long index = committed.lastIndex() + 1; index <= disk.lastIndex(); index++) {
                 possible.add(disk.votersAt(index));
             }
@@ -94,7 +94,7 @@ final class Recovery {
         }
         List<MemberId> others =
                 alive.stream().filter(host -> host != spared).map(Host::id).toList();
-        return possible.stream().allMatch(voters -> History.isQuorum(voters, others));
+        return possible.stream().allMatch(voters -> ModelLog.isQuorum(voters, others));
     }
 
     /** Leaves all that are alive with the same log, those that don't vote as learners. */

@@ -7,8 +7,8 @@ import clickledger.raft.RaftLeader;
 import clickledger.raft.Testimony;
 import clickledger.raft.Write;
 import clickledger.raft.rig.Letter;
-import clickledger.raft.rig.Machine;
 import clickledger.raft.rig.Manners;
+import clickledger.raft.rig.MemberHost;
 import clickledger.raft.rig.Question;
 import clickledger.raft.rig.Safety;
 import java.util.ArrayList;
@@ -19,15 +19,15 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A group of members with their disks and their network, in ticks. All that happens follows from one seed. */
-final class Simulation implements Machine.World {
+final class Simulation implements MemberHost.World {
     private static final int HEARTBEAT_TICKS = 2;
 
     final SplittableRandom random;
     final Weather weather;
     final List<Host> hosts = new ArrayList<>();
     final Safety safety;
-    final Network network;
-    final Faults faults;
+    final LetterNetwork network;
+    final RaftFaults faults;
     final Clients clients;
     final Images images = new Images(this);
     final boolean putsBack;
@@ -38,7 +38,7 @@ final class Simulation implements Machine.World {
 
     /** A machine and its luck. Each {@code until} is the first tick at which that trouble is over. */
     static final class Host {
-        final Machine machine;
+        final MemberHost machine;
         int downUntil;
         int pausedUntil;
         int stalledUntil;
@@ -49,7 +49,7 @@ final class Simulation implements Machine.World {
 
         int syncingWrites;
 
-        Host(Machine machine) {
+        Host(MemberHost machine) {
             this.machine = machine;
         }
 
@@ -72,13 +72,13 @@ final class Simulation implements Machine.World {
         Base founding = Base.founding(ids.subList(0, weather.founders()));
         for (MemberId id : ids) {
             DurableState stored = DurableState.startingAt(founding.voters().contains(id) ? founding : Base.EMPTY);
-            Host host = new Host(new Machine(id, stored, weather.tuning(), this));
+            Host host = new Host(new MemberHost(id, stored, weather.tuning(), this));
             host.syncTicks = random.nextInt(weather.syncTicks() + 1);
             hosts.add(host);
         }
         safety = new Safety(founding, hosts.stream().map(host -> host.machine).toList());
-        network = new Network(this);
-        faults = new Faults(this);
+        network = new LetterNetwork(this);
+        faults = new RaftFaults(this);
         clients = new Clients(this);
     }
 
@@ -140,7 +140,7 @@ final class Simulation implements Machine.World {
     }
 
     @Override
-    public void sent(Machine machine, Letter letter) {
+    public void sent(MemberHost machine, Letter letter) {
         if (checksManners) {
             Manners.check(machine, letter, weather.tuning());
         }
@@ -149,7 +149,7 @@ final class Simulation implements Machine.World {
     }
 
     @Override
-    public void wrote(Machine machine, Write write) {
+    public void wrote(MemberHost machine, Write write) {
         faults.watch(host(machine.id()), write);
     }
 
@@ -172,7 +172,7 @@ final class Simulation implements Machine.World {
     }
 
     @Override
-    public void stepped(Machine machine) {
+    public void stepped(MemberHost machine) {
         long committed = safety.committed().lastIndex();
         safety.inspect(machine);
         if (safety.committed().lastIndex() > committed) {

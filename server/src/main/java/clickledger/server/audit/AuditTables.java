@@ -2,8 +2,8 @@ package clickledger.server.audit;
 
 import clickledger.blocks.ColumnPage;
 import clickledger.blocks.ColumnWriter;
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.ExportedRows;
 import clickledger.core.ledger.InvoiceReads;
@@ -183,7 +183,7 @@ record AuditTables(NodeServices node, Caller caller, Seal seal, ShardId shard, E
     }
 
     private static void write(CreditEntry entry, ColumnWriter rows) {
-        Credit credit = entry.credit();
+        GivenCredit credit = entry.credit();
         rows.number(entry.number())
                 .number(entry.stampMs())
                 .number(credit.advertiserId())

@@ -1,7 +1,7 @@
 package clickledger.server.audit;
 
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Reconciliation;
 import clickledger.core.sealing.Seal;
@@ -51,12 +51,12 @@ public final class FindingRoutes {
         }
     }
 
-    record UnmatchedVerdict(String verdictId, String clickId, Verdict.Action action, Instant receivedAt) {
+    record UnmatchedVerdict(String verdictId, String clickId, FraudVerdict.Action action, Instant receivedAt) {
         static UnmatchedVerdict of(Findings.Unmatched found) {
             return new UnmatchedVerdict(
                     found.verdictId(),
                     found.clickId(),
-                    found.isVoid() ? Verdict.Action.VOID : Verdict.Action.RETRACT,
+                    found.isVoid() ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT,
                     Instant.ofEpochMilli(found.stampMs()));
         }
     }

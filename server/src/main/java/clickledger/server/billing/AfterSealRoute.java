@@ -1,7 +1,7 @@
 package clickledger.server.billing;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
@@ -73,7 +73,7 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
     /** The credits and charges of one kind that name the day as their service period, and that a later period bills. */
     record CreditsAfterSeal(
             LocalDate billingPeriod,
-            Credit.Kind kind,
+            GivenCredit.Kind kind,
             long creditCount,
             BigInteger creditsMicros,
             boolean sealed,
@@ -95,7 +95,7 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
         }
     }
 
-    private record CreditKey(int period, Credit.Kind kind) {}
+    private record CreditKey(int period, GivenCredit.Kind kind) {}
 
     private record Found(
             long advertiserId,
@@ -183,7 +183,7 @@ public record AfterSealRoute(NodeServices node, SealCache seals) {
         CreditRequests.ListEntries later = new CreditRequests.ListEntries(
                 call.caller().name(), asked.advertiserId(), null, lastSealed, CREDITS_A_PAGE, true);
         return CreditPage.forEach(node.forCall(call), later, entry -> {
-                    Credit credit = entry.credit();
+                    GivenCredit credit = entry.credit();
                     if (Objects.equals(credit.servicePeriod(), asked.day())
                             && (asked.adId() == null || asked.adId().equals(credit.adId()))) {
                         CreditKey key =

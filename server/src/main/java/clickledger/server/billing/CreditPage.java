@@ -1,8 +1,8 @@
 package clickledger.server.billing;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.io.Cursors;
 import clickledger.core.ledger.Page;
 import clickledger.core.replica.Done;
@@ -68,7 +68,7 @@ public record CreditPage(
         long room = rows * ROW_BYTES;
         for (int count = 0; count < entries.size(); count++) {
             CreditEntry entry = entries.get(count);
-            Credit credit = entry.credit();
+            GivenCredit credit = entry.credit();
             room -= FIXED_BYTES
                     + Json.write(Arrays.asList(credit.id(), credit.reason(), credit.publicReason(), entry.author()))
                             .length;

@@ -1,8 +1,8 @@
 package clickledger.server.billing;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
@@ -32,7 +32,7 @@ public final class CreditRoutes {
             String creditId,
             Id advertiserId,
             long amountMicros,
-            Credit.Kind kind,
+            GivenCredit.Kind kind,
             @Nullable String reason,
             @Nullable String publicReason,
             @Nullable Id adId,
@@ -48,7 +48,7 @@ public final class CreditRoutes {
         }
 
         static CreditLine of(CreditEntry entry, BillingCalendar calendar, boolean forStaff) {
-            Credit credit = entry.credit();
+            GivenCredit credit = entry.credit();
             return new CreditLine(
                     entry.number(),
                     credit.id(),

@@ -2,7 +2,7 @@ package clickledger.server.billing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.credits.Credit;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.InvoiceReads;
 import clickledger.core.ledger.InvoiceReads.Invoice;
@@ -141,7 +141,7 @@ final class InvoicePrint {
     }
 
     /** The page is for the advertiser, whoever prints it. Its amounts add up to the bill, so a credit is negative. */
-    private static Map<String, String> creditRow(Credit credit) {
+    private static Map<String, String> creditRow(GivenCredit credit) {
         return Map.of(
                 "id", credit.id(),
                 "kind",

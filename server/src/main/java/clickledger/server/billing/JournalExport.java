@@ -1,6 +1,6 @@
 package clickledger.server.billing;
 
-import clickledger.core.credits.Credit;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.io.FormatGate;
 import clickledger.core.ledger.Amounts;
 import clickledger.core.ledger.CreditSum;
@@ -50,7 +50,7 @@ final class JournalExport {
             "rows",
             "overdelivery_micros");
 
-    private record CreditKey(@Nullable LocalDate servicePeriod, Credit.Kind kind) {}
+    private record CreditKey(@Nullable LocalDate servicePeriod, GivenCredit.Kind kind) {}
 
     private record Unread(ShardId shard, @Nullable String cursor) {}
 

@@ -3,7 +3,7 @@ package clickledger.server.explain;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.explain.Change;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Caller;
@@ -49,13 +49,13 @@ public record Cause(
     /** Only staff are told who gave it, and its {@code reason}. */
     public record CausingVerdict(
             String verdictId,
-            Verdict.Action action,
+            FraudVerdict.Action action,
             @Nullable String reason,
             @Nullable String publicReason,
             Instant receivedAt,
             @Nullable String author) {
         static CausingVerdict of(VerdictRow stored, Caller caller) {
-            Verdict verdict = stored.verdict();
+            FraudVerdict verdict = stored.verdict();
             boolean isStaff = caller.role() != Role.ADVERTISER;
             return new CausingVerdict(
                     verdict.verdictId(),

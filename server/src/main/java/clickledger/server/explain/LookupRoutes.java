@@ -5,7 +5,7 @@ import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.LookUpClicks;
 import clickledger.core.explain.LookUpVerdicts;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Request;
 import clickledger.core.tokens.Role;
 import clickledger.server.explain.StoryRoutes.StoredVerdict;
@@ -57,7 +57,7 @@ public record LookupRoutes(NodeServices node) {
     record BriefVerdict(
             String status,
             String verdictId,
-            Verdict.Action action,
+            FraudVerdict.Action action,
             @Nullable Instant eventTime,
             @Nullable Id advertiserId,
             String author,

@@ -6,8 +6,8 @@ import clickledger.core.clicks.verdicts.VoidStates;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
 import clickledger.server.http.Id;
@@ -134,7 +134,7 @@ public final class StoryRoutes {
             WriteAnswer.@Nullable Code code,
             String verdictId,
             String clickId,
-            Verdict.Action action,
+            FraudVerdict.Action action,
             @Nullable String reason,
             @Nullable String publicReason,
             @Nullable Instant eventTime,
@@ -143,7 +143,7 @@ public final class StoryRoutes {
             @Nullable Instant clickEventTime) {
 
         public static StoredVerdict of(AnsweredVerdict stored) {
-            Verdict verdict = stored.verdict();
+            FraudVerdict verdict = stored.verdict();
             ItemResult answer = stored.status() == ItemStatus.ACCEPTED
                     ? null
                     : ItemResult.stored(0, stored.status(), verdict, stored.stampMs());

@@ -1,7 +1,7 @@
 package clickledger.server.ingest;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.replica.ShardId;
 import clickledger.core.tokens.Role;
 import clickledger.server.http.Call;
@@ -32,7 +32,7 @@ public final class CreditGateway {
             String creditId,
             Id advertiserId,
             long amountMicros,
-            Credit.Kind kind,
+            GivenCredit.Kind kind,
             String reason,
             @Nullable String publicReason,
             @Nullable Id adId,
@@ -96,12 +96,13 @@ public final class CreditGateway {
         List<ItemResult> results = taken.results();
         BitSet notAccepted = new BitSet();
         results.forEach(result -> notAccepted.set(result.index()));
-        Map<String, Credit> accepted = new HashMap<>();
+        Map<String, GivenCredit> accepted = new HashMap<>();
         for (ParsedBatch.Routed<CreditPart> routed : taken.batch().parts()) {
             CreditPart part = routed.part();
             for (int item = 0; item < part.items(); item++) {
-                Credit credit = part.credits().get(item);
-                Credit first = notAccepted.get(part.indexOf(item)) ? null : accepted.putIfAbsent(credit.id(), credit);
+                GivenCredit credit = part.credits().get(item);
+                GivenCredit first =
+                        notAccepted.get(part.indexOf(item)) ? null : accepted.putIfAbsent(credit.id(), credit);
                 if (first != null) {
                     results.add(part.resultOf(CreditRequests.NotAccepted.ofRepeat(item, first, credit)));
                 }
@@ -110,7 +111,7 @@ public final class CreditGateway {
         return new CreditPreview(taken.answer(), sum(accepted.values(), 1), sum(accepted.values(), -1));
     }
 
-    private static BigInteger sum(Collection<Credit> credits, int sign) {
+    private static BigInteger sum(Collection<GivenCredit> credits, int sign) {
         return credits.stream()
                 .map(credit -> BigInteger.valueOf(Math.max(0, sign * credit.amountMicros())))
                 .reduce(BigInteger.ZERO, BigInteger::add);

@@ -1,7 +1,7 @@
 package clickledger.server.ingest;
 
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditRequests;
+import clickledger.core.credits.GivenCredit;
 import clickledger.server.ingest.WriteAnswer.Code;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import clickledger.server.ingest.WriteAnswer.Status;
@@ -10,20 +10,20 @@ import java.util.List;
 
 /** Credits that go to the control shard in one message. */
 final class CreditPart extends ItemGroup {
-    private final List<Credit> credits = new ArrayList<>();
+    private final List<GivenCredit> credits = new ArrayList<>();
     private int bytes;
 
     CreditPart() {
         super(0);
     }
 
-    void add(int index, Credit credit) {
+    void add(int index, GivenCredit credit) {
         addIndex(index);
         credits.add(credit);
         bytes += 3 * credit.weight();
     }
 
-    List<Credit> credits() {
+    List<GivenCredit> credits() {
         return credits;
     }
 

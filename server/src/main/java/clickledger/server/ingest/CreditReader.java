@@ -2,7 +2,7 @@ package clickledger.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import clickledger.core.credits.Credit;
+import clickledger.core.credits.GivenCredit;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
@@ -29,7 +29,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     private final UnknownFields unknown;
     private long advertiserId;
     private long amountMicros;
-    private Credit.Kind kind = Credit.Kind.GOODWILL;
+    private GivenCredit.Kind kind = GivenCredit.Kind.GOODWILL;
     private String reason = "";
     private String publicReason = "";
     private long adId;
@@ -46,8 +46,9 @@ final class CreditReader extends ItemReader<CreditPart> {
         switch (field) {
             case CREDIT_ID -> values.clickId(name, json, creditId);
             case ADVERTISER_ID -> advertiserId = values.id(name, json);
-            case AMOUNT -> amountMicros = values.signedMicros(name, json, Credit.MAX_AMOUNT_MICROS);
-            case KIND -> kind = Values.choice(name, values.text(name, json, MAX_WORD_CHARACTERS), Credit.Kind.class);
+            case AMOUNT -> amountMicros = values.signedMicros(name, json, GivenCredit.MAX_AMOUNT_MICROS);
+            case KIND ->
+                kind = Values.choice(name, values.text(name, json, MAX_WORD_CHARACTERS), GivenCredit.Kind.class);
             case REASON -> {
                 reason = values.text(name, json, MAX_REASON_CHARACTERS);
                 if (reason.isBlank()) {
@@ -97,7 +98,7 @@ final class CreditReader extends ItemReader<CreditPart> {
     void addTo(CreditPart part, int index) {
         part.add(
                 index,
-                new Credit(
+                new GivenCredit(
                         new String(creditId.array(), creditId.offset(), creditId.length(), UTF_8),
                         advertiserId,
                         amountMicros,

@@ -2,8 +2,8 @@ package clickledger.server.ingest;
 
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.requests.Stored;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import io.netty.buffer.ByteBufUtil;
@@ -15,7 +15,7 @@ import java.util.List;
 final class VerdictPart extends Part {
     private static final int FRAMING_BYTES = 160;
 
-    private final List<Verdict> verdicts = new ArrayList<>();
+    private final List<FraudVerdict> verdicts = new ArrayList<>();
     private final List<Integer> onlyIfFound = new ArrayList<>();
     private int bytes;
 
@@ -24,7 +24,7 @@ final class VerdictPart extends Part {
     }
 
     static StoreVerdicts join(List<VerdictPart> parts) {
-        List<Verdict> verdicts = new ArrayList<>();
+        List<FraudVerdict> verdicts = new ArrayList<>();
         List<Integer> onlyIfFound = new ArrayList<>();
         for (VerdictPart part : parts) {
             part.onlyIfFound.forEach(place -> onlyIfFound.add(verdicts.size() + place));
@@ -33,7 +33,7 @@ final class VerdictPart extends Part {
         return new StoreVerdicts(verdicts, onlyIfFound);
     }
 
-    void add(int index, Verdict verdict, boolean isOnlyIfFound) {
+    void add(int index, FraudVerdict verdict, boolean isOnlyIfFound) {
         addIndex(index);
         if (isOnlyIfFound) {
             onlyIfFound.add(verdicts.size());

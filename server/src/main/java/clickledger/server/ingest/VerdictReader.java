@@ -5,8 +5,8 @@ import static clickledger.server.ingest.VerdictTexts.MAX_REASON_CHARACTERS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.Partitions;
-import clickledger.core.model.Verdict;
 import clickledger.server.http.Problem;
 import clickledger.server.http.Values;
 import java.util.List;
@@ -102,10 +102,10 @@ final class VerdictReader extends ItemReader<VerdictPart> {
     void addTo(VerdictPart part, int index) {
         part.add(
                 index,
-                new Verdict(
+                new FraudVerdict(
                         verdictId,
                         new String(clickId.array(), clickId.offset(), clickId.length(), US_ASCII),
-                        action == Action.VOID ? Verdict.Action.VOID : Verdict.Action.RETRACT,
+                        action == Action.VOID ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT,
                         has(REASON) ? reason : null,
                         has(EVENT_TIME) ? eventTimeMs : null,
                         author,

@@ -3,8 +3,8 @@ package clickledger.server.ingest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -62,7 +62,7 @@ public record WriteAnswer(
             @Nullable String detail) {
 
         /** Of a verdict that its click shard did not simply accept at that stamp. */
-        public static ItemResult stored(int index, ItemStatus status, Verdict verdict, long stampMs) {
+        public static ItemResult stored(int index, ItemStatus status, FraudVerdict verdict, long stampMs) {
             Long eventTimeMs = verdict.eventTimeMs();
             if (status == ItemStatus.AMBIGUOUS && eventTimeMs == null) {
                 return new ItemResult(
@@ -72,7 +72,7 @@ public record WriteAnswer(
                         "two clicks have this click_id, or its click has grown over 24 h old since the backup that"
                                 + " was restored; send the void again with the click's event_time");
             }
-            boolean foundNoClick = verdict.action() == Verdict.Action.VOID
+            boolean foundNoClick = verdict.action() == FraudVerdict.Action.VOID
                     && (status == ItemStatus.PENDING || status == ItemStatus.UNMATCHED);
             // Under version 1 of the rules, a waiting void takes a click of any time.
             if (!foundNoClick || eventTimeMs == null || verdict.rulesVersion() == 1) {

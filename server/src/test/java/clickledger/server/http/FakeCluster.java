@@ -15,8 +15,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -67,7 +67,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
             1000);
 
     public final List<Attempt> attempts = Collections.synchronizedList(new ArrayList<>());
-    public final List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
+    public final List<FraudVerdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     public final List<Request<?>> requests = Collections.synchronizedList(new ArrayList<>());
     public volatile ClockStatus clock = new ClockStatus(NOW_MS, NOW_MS, 0);
     public final Map<Class<?>, Long> lastTimeoutsMs = new ConcurrentHashMap<>();
@@ -187,7 +187,7 @@ public final class FakeCluster implements Shards, Transport, AutoCloseable {
     private Stored store(ShardId shard, StoreVerdicts request) {
         byte[] statuses = new byte[request.verdicts().size()];
         int item = 0;
-        for (Verdict verdict : request.verdicts()) {
+        for (FraudVerdict verdict : request.verdicts()) {
             requireRoute(shard, verdict.clickId());
             verdicts.add(verdict);
             statuses[item++] = (knownIds.contains(verdict.clickId()) ? ItemStatus.ACCEPTED : ItemStatus.PENDING).code();

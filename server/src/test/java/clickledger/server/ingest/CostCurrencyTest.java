@@ -94,7 +94,7 @@ class CostCurrencyTest {
     @ValueSource(strings = {"'ccy':'USD','country':'%s'", "'ccy':'%s','currency':'USD'"})
     void clicksWhoseCostsAreInTheClustersCurrencyShareALayout(String fields) {
         KnownLayouts layouts = new KnownLayouts();
-        Faults.parse(new ClickReader("USD", layouts), click(fields.formatted("JPY")));
+        ItemFaults.parse(new ClickReader("USD", layouts), click(fields.formatted("JPY")));
         String next = click(fields.formatted("EUR"));
         JsonBytes json = new JsonBytes(Bytes.of(next.getBytes(UTF_8)).withSlack(), true);
         assertThat(new ClickReader("USD", layouts).readByLayout(json, 0)).isEqualTo(next.length());
@@ -111,6 +111,6 @@ class CostCurrencyTest {
     }
 
     private static @Nullable String fault(String fields) {
-        return Faults.of(() -> new ClickReader("USD", new KnownLayouts()), click(fields));
+        return ItemFaults.of(() -> new ClickReader("USD", new KnownLayouts()), click(fields));
     }
 }

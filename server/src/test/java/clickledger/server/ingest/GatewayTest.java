@@ -14,8 +14,8 @@ import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.requests.Stored;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.server.http.FakeCluster;
 import clickledger.server.http.TestClient;
@@ -478,8 +478,8 @@ class GatewayTest {
                  {"index": 3, "status": "rejected", "code": "invalid", "detail": "verdict_id is empty"}]}"""));
         assertThat(cluster.verdicts)
                 .containsExactlyInAnyOrder(
-                        new Verdict("v1", "c1", Verdict.Action.VOID, "farm", NOW_MS, "admin"),
-                        new Verdict("v2", "c2", Verdict.Action.RETRACT, null, null, "admin"));
+                        new FraudVerdict("v1", "c1", FraudVerdict.Action.VOID, "farm", NOW_MS, "admin"),
+                        new FraudVerdict("v2", "c2", FraudVerdict.Action.RETRACT, null, null, "admin"));
     }
 
     @Test

@@ -29,7 +29,7 @@ class NotesTest {
     private static long bytesForEachNote(DeclaredNames declared, String lines, int invalid) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        assertThat(Faults.parse(new VerdictReader("test", declared), lines).invalid())
+        assertThat(ItemFaults.parse(new VerdictReader("test", declared), lines).invalid())
                 .hasSize(invalid);
         return (threads.getCurrentThreadAllocatedBytes() - before) / (ITEMS * NOTES);
     }

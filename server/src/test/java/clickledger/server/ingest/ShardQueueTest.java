@@ -8,8 +8,8 @@ import static org.awaitility.Awaitility.await;
 import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.requests.Stored;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.ShardId;
 import clickledger.server.http.Bytes;
@@ -70,13 +70,13 @@ class ShardQueueTest {
 
         assertThat(cluster.asked(StoreVerdicts.class))
                 .extracting(message ->
-                        message.verdicts().stream().map(Verdict::author).toList())
+                        message.verdicts().stream().map(FraudVerdict::author).toList())
                 .containsExactly(List.of("ann", "ann"), List.of("bob"));
     }
 
     private static VerdictPart voidBy(String author) {
         VerdictPart part = new VerdictPart();
-        part.add(0, new Verdict("v", "c", Verdict.Action.VOID, null, null, author), false);
+        part.add(0, new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, author), false);
         part.reportTo(new Results(List.of(), List.of()));
         return part;
     }

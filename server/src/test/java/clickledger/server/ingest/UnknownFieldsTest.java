@@ -110,7 +110,7 @@ class UnknownFieldsTest {
     @Test
     void anItemSpoilsNoOther() {
         String lines = "{%1$s,'score':1}\n{%1$s}\n".formatted(VOID).replace('\'', '"');
-        assertThat(Faults.parse(new VerdictReader("vendor", DeclaredNames.NONE), lines)
+        assertThat(ItemFaults.parse(new VerdictReader("vendor", DeclaredNames.NONE), lines)
                         .invalid())
                 .map(WriteAnswer.ItemResult::index)
                 .containsExactly(0);
@@ -126,7 +126,7 @@ class UnknownFieldsTest {
     }
 
     private static @Nullable String fault(String item, String fields, String ignore) {
-        return Faults.of(
+        return ItemFaults.of(
                 () -> item.equals(CREDIT)
                         ? new CreditReader("USD", DeclaredNames.of(ignore, CreditReader.FIELDS.all()))
                         : new VerdictReader("vendor", DeclaredNames.of(ignore, VerdictReader.FIELDS.all())),

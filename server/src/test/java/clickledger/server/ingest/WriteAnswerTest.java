@@ -2,8 +2,8 @@ package clickledger.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.server.http.Json;
 import clickledger.server.ingest.WriteAnswer.ItemResult;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ class WriteAnswerTest {
 
     @Test
     void anAmbiguousVoidWithNoTimeIsAskedForOne() {
-        Verdict untimed = new Verdict("v", "c", Verdict.Action.VOID, null, null, "test");
+        FraudVerdict untimed = new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, "test");
 
         ItemResult result = ItemResult.stored(0, ItemStatus.AMBIGUOUS, untimed, 0);
 

@@ -18,8 +18,8 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.ledger.TimeRange;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ByShard;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.sealing.GetNextSeal;
@@ -255,7 +255,8 @@ class ReadsTest {
     @Test
     void aStoryIsAskedByTheExactId() {
         Attempt attempt = new Attempt("a +;&b", 17, 4211, NOW_MS, 5, null);
-        Verdict verdict = new Verdict("v", attempt.clickId(), Verdict.Action.VOID, "farm", null, "analyst");
+        FraudVerdict verdict =
+                new FraudVerdict("v", attempt.clickId(), FraudVerdict.Action.VOID, "farm", null, "analyst");
         cluster.on(
                 ReadStory.class,
                 (_, _) -> new ClickStory(

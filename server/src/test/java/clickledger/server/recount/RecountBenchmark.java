@@ -10,7 +10,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.core.sealing.Recounting.Result;
 import clickledger.recount.Limits;
@@ -126,7 +126,8 @@ final class RecountBenchmark {
                     visitor.verdict(
                             position,
                             stampMs(position),
-                            new Verdict("v" + position, clickId, Verdict.Action.VOID, "click farm", null, "fraud"));
+                            new FraudVerdict(
+                                    "v" + position, clickId, FraudVerdict.Action.VOID, "click farm", null, "fraud"));
                 } else {
                     int kind = random.nextInt(1000);
                     long back = kind < 30 ? 1 + random.nextLong(kind < 3 ? 6 * rowsAnHour : 1000) : 0;

@@ -6,7 +6,7 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -58,10 +58,10 @@ record VoidedTraffic(long number, int rows, boolean voids, boolean probes) imple
                 visitor.verdict(
                         position,
                         stampMs(position),
-                        new Verdict(
+                        new FraudVerdict(
                                 "v" + position,
                                 click.clickId(),
-                                Verdict.Action.VOID,
+                                FraudVerdict.Action.VOID,
                                 "click farm",
                                 click.eventTimeMs(),
                                 "fraud"));

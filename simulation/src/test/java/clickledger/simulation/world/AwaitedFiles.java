@@ -28,13 +28,13 @@ public final class AwaitedFiles {
     private static final long LAST_ERRORS_MS = 2000;
 
     private static final class Excuse {
-        final Member member;
+        final SimulatedMember member;
         final FileRef file;
 
         boolean holds = true;
         long cameAtMs = Long.MIN_VALUE / 2;
 
-        Excuse(Member member, FileRef file) {
+        Excuse(SimulatedMember member, FileRef file) {
             this.member = member;
             this.file = file;
         }
@@ -52,11 +52,12 @@ public final class AwaitedFiles {
     }
 
     /** Excuses the absent file if it was asked for long enough ago, a harmed disk lacks it, and no node that has it is in reach. */
-    void judge(Member member, FileRef file, long askedAtMs) {
-        List<Member> all = world.nodes().stream()
-                .map(node -> new Member(node, member.shard()))
+    void judge(SimulatedMember member, FileRef file, long askedAtMs) {
+        List<SimulatedMember> all = world.nodes().stream()
+                .map(node -> new SimulatedMember(node, member.shard()))
                 .toList();
-        List<Member> holders = all.stream().filter(any -> any.disk().has(file)).toList();
+        List<SimulatedMember> holders =
+                all.stream().filter(any -> any.disk().has(file)).toList();
         if (world.elapsedMs() - askedAtMs < COPY_WAITS_MS
                 || all.stream().noneMatch(any -> any.node().mayHoldDamage() && !holders.contains(any))
                 || holders.stream().anyMatch(holder -> isInReach(holder.node(), member.node()))) {
@@ -65,7 +66,7 @@ public final class AwaitedFiles {
         member.node().trace("does without " + file.name() + " of " + member.shard() + ", which it has waited for");
         excuses.add(new Excuse(member, file));
         // Without a part it can't ask for what that names.
-        Optional<Member> holder = holders.stream().findFirst();
+        Optional<SimulatedMember> holder = holders.stream().findFirst();
         parts.put(
                 file,
                 holder.map(any -> CheckpointPart.namedBy(any.disk().files(), file))
@@ -76,8 +77,8 @@ public final class AwaitedFiles {
     }
 
     /** For an old file, which a replica gives up at once if every other voter lacks it. Only a fault may have brought that about. */
-    boolean excuseIfNobodyHas(Member member, FileRef file) {
-        boolean isLost = world.nodes().stream().anyMatch(Node::mayHoldDamage)
+    boolean excuseIfNobodyHas(SimulatedMember member, FileRef file) {
+        boolean isLost = world.nodes().stream().anyMatch(SimulatedNode::mayHoldDamage)
                 && world.group(member.shard()).members().stream()
                         .noneMatch(voter -> voter.disk().has(file));
         if (isLost) {
@@ -91,7 +92,7 @@ public final class AwaitedFiles {
         return parts;
     }
 
-    void came(Member member, FileRef file) {
+    void came(SimulatedMember member, FileRef file) {
         for (Excuse excuse : excuses) {
             if (excuse.holds && excuse.member.equals(member) && excuse.file.equals(file)) {
                 excuse.holds = false;
@@ -101,7 +102,7 @@ public final class AwaitedFiles {
     }
 
     /** Only a disk from the time of the wait has the excuse: its checkpoint names the file, and it lacks it. */
-    void mounted(Node node) {
+    void mounted(SimulatedNode node) {
         for (Excuse excuse : excuses) {
             if (excuse.member.node().equals(node)) {
                 excuse.holds = lacks(excuse.member, excuse.file::equals);
@@ -113,26 +114,27 @@ public final class AwaitedFiles {
         origins.put(damage, shard);
     }
 
-    boolean mayLack(Member member, FileRef file) {
+    boolean mayLack(SimulatedMember member, FileRef file) {
         return excuses.stream()
                 .anyMatch(excuse -> excuse.member.equals(member) && excuse.file.equals(file) && excuse.holds);
     }
 
     /** A failure that no shard's store has thrown is put down to each replica that lacks a file of that name. */
-    boolean mayFailToRead(Node node, DamagedFileException damage) {
+    boolean mayFailToRead(SimulatedNode node, DamagedFileException damage) {
         Predicate<FileRef> named = file -> file.name().equals(damage.file());
         ShardId origin = origins.get(damage);
         if (origin != null) {
-            return excuses(new Member(node, origin), named);
+            return excuses(new SimulatedMember(node, origin), named);
         }
-        List<Member> replicas =
-                world.shards().stream().map(shard -> new Member(node, shard)).toList();
+        List<SimulatedMember> replicas = world.shards().stream()
+                .map(shard -> new SimulatedMember(node, shard))
+                .toList();
         return replicas.stream().anyMatch(replica -> excuses(replica, named))
                 && replicas.stream().allMatch(replica -> excuses(replica, named) || !lacks(replica, named));
     }
 
     /** Whether this text of a mend, which is told now, is about such a file. */
-    boolean explain(Member member, String mend) {
+    boolean explain(SimulatedMember member, String mend) {
         return excuses(member, file -> mend.startsWith(file.name() + " "));
     }
 
@@ -143,20 +145,20 @@ public final class AwaitedFiles {
                 .allMatch(disk -> disk.checkpoint() == null || disk.isWhole());
     }
 
-    private boolean excuses(Member member, Predicate<FileRef> file) {
+    private boolean excuses(SimulatedMember member, Predicate<FileRef> file) {
         return excuses.stream()
                 .anyMatch(excuse -> excuse.member.equals(member)
                         && file.test(excuse.file)
                         && (excuse.holds || world.scheduler().nowMs() - excuse.cameAtMs <= LAST_ERRORS_MS));
     }
 
-    private boolean lacks(Member member, Predicate<FileRef> wanted) {
+    private boolean lacks(SimulatedMember member, Predicate<FileRef> wanted) {
         return member.disk().absentFiles().stream()
                 .flatMap(file -> Stream.concat(Stream.of(file), parts.getOrDefault(file, List.of()).stream()))
                 .anyMatch(file -> wanted.test(file) && !member.disk().has(file));
     }
 
-    private boolean isInReach(Node holder, Node asker) {
+    private boolean isInReach(SimulatedNode holder, SimulatedNode asker) {
         return holder.ready()
                 && Math.min(holder.calmForMs(), world.network().calmForMs(holder.id(), asker.id())) >= IN_REACH_MS;
     }

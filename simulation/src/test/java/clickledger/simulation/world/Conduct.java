@@ -57,7 +57,7 @@ final class Conduct {
     }
 
     private final Program program;
-    private final Node node;
+    private final SimulatedNode node;
     private final Scheduler scheduler;
     private final Map<Integer, Integer> generations = new HashMap<>();
     private final Map<RaftMember, Seen> members = new HashMap<>();
@@ -172,7 +172,7 @@ final class Conduct {
         if (!seen.admitted && scheduler.nowMs() >= seen.nextLookMs) {
             seen.nextLookMs = scheduler.nowMs() + LOOK_MS;
             scheduler.check(
-                    !new Member(node, group.shard()).serving(),
+                    !new SimulatedMember(node, group.shard()).serving(),
                     Invariant.VOTERS_CHANGE_SAFELY,
                     () -> member.self() + " serves " + group.shard() + " under " + voters);
         }

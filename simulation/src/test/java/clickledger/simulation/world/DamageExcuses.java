@@ -16,7 +16,7 @@ public final class DamageExcuses {
 
     private record Kind(ShardId shard, String label) {}
 
-    private final Node node;
+    private final SimulatedNode node;
 
     /** By the scheduler's time, since the node's own clock may be wrong. It has every shard that was ever damaged. */
     private final Map<ShardId, Long> excusedUntilMs = new HashMap<>();
@@ -24,7 +24,7 @@ public final class DamageExcuses {
     private final Set<Kind> explained = new HashSet<>();
     private final Set<Kind> unexplained = new HashSet<>();
 
-    DamageExcuses(Node node) {
+    DamageExcuses(SimulatedNode node) {
         this.node = node;
     }
 
@@ -50,7 +50,7 @@ public final class DamageExcuses {
     void told(ShardId shard, String label, String detail) {
         boolean excused = nowMs() <= excusedUntilMs.getOrDefault(shard, Long.MIN_VALUE)
                 || (label.equals(Derived.DAMAGED_FILE.label())
-                        && node.world().awaitedFiles().explain(new Member(node, shard), detail));
+                        && node.world().awaitedFiles().explain(new SimulatedMember(node, shard), detail));
         (excused ? explained : unexplained).add(new Kind(shard, label));
     }
 

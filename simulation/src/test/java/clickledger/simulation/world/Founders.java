@@ -30,7 +30,7 @@ public final class Founders {
     }
 
     /** Comes before the node writes the list. */
-    void records(Node node, FirstDisks next) {
+    void records(SimulatedNode node, FirstDisks next) {
         Set<Integer> nodes = recorders.computeIfAbsent(next.disks(), _ -> new HashSet<>());
         nodes.add(node.id());
         world.scheduler()
@@ -57,7 +57,7 @@ public final class Founders {
         return list.disks().size() == world.definition().founders().size();
     }
 
-    private static boolean isBlank(Node node) {
+    private static boolean isBlank(SimulatedNode node) {
         try {
             return DiskLabel.read(node.dataDisk().copy()).map(DiskLabel::blank).orElse(true);
         } catch (IOException e) {

@@ -48,7 +48,7 @@ public final class Group {
     }
 
     /** The replicas that the roster wants. */
-    public List<Member> members() {
+    public List<SimulatedMember> members() {
         return world.roster().targets().stream()
                 .filter(target -> target.shard().equals(shard))
                 .flatMap(target -> target.nodes().stream())
@@ -56,15 +56,15 @@ public final class Group {
                 .toList();
     }
 
-    public Member on(int node) {
-        return new Member(world.node(node), shard);
+    public SimulatedMember on(int node) {
+        return new SimulatedMember(world.node(node), shard);
     }
 
     /** All that believe that they lead. */
-    public List<Member> leaders() {
+    public List<SimulatedMember> leaders() {
         return world.nodes().stream()
                 .map(node -> on(node.id()))
-                .filter(Member::believesItLeads)
+                .filter(SimulatedMember::believesItLeads)
                 .toList();
     }
 
@@ -76,7 +76,7 @@ public final class Group {
     }
 
     /** Asks whoever leads to pass the lead to the member. */
-    public void passLeadTo(Member member) {
+    public void passLeadTo(SimulatedMember member) {
         passedMs = scheduler.nowMs();
         member.raft().map(RaftMember::self).ifPresent(heir -> leaders().forEach(leader -> leader.passLeadTo(heir)));
     }
@@ -90,7 +90,7 @@ public final class Group {
     }
 
     /** Whether it has a leader, and no leader counts on an incarnation of that node but the one that it runs. */
-    public boolean countsOnlyOnPresent(Node node) {
+    public boolean countsOnlyOnPresent(SimulatedNode node) {
         Optional<MemberId> present = on(node.id()).raft().map(RaftMember::self);
         return !leaders().isEmpty()
                 && leaders().stream()
@@ -99,7 +99,7 @@ public final class Group {
     }
 
     /** Whether it has a leader whose voters are settled, and these nodes are a majority of them. */
-    public boolean couldServeOn(List<Node> nodes) {
+    public boolean couldServeOn(List<SimulatedNode> nodes) {
         return !leaders().isEmpty()
                 && leaders().stream()
                         .map(leader -> leader.raft().orElseThrow().log())
@@ -112,7 +112,7 @@ public final class Group {
      * more than a majority, or all. A voter on an unharmed node has yet to open its log, and one that is lost counts toward all
      * unless its node is silent about it.
      */
-    public boolean awaitsAWord(Predicate<Node> isHarmed, Predicate<Node> isSilent) {
+    public boolean awaitsAWord(Predicate<SimulatedNode> isHarmed, Predicate<SimulatedNode> isSilent) {
         List<RaftMember> up = world.nodes().stream()
                 .flatMap(node -> on(node.id()).raft().stream())
                 .toList();
@@ -127,7 +127,7 @@ public final class Group {
                     up.stream().filter(member -> voters.contains(member.self())).toList();
             long proven = present.stream().filter(member -> !member.isInDoubt()).count();
             int majority = voters.size() / 2 + 1;
-            List<Node> absent = voters.stream()
+            List<SimulatedNode> absent = voters.stream()
                     .filter(voter -> present.stream().map(RaftMember::self).noneMatch(voter::equals))
                     .map(voter -> world.node(voter.node()))
                     .toList();
@@ -196,7 +196,7 @@ public final class Group {
     /** The last command that any replica has applied, or that any member knows to be committed; or -1. */
     long lastCommittedCommand() {
         long last = lastAppliedIndex();
-        for (Node node : world.nodes()) {
+        for (SimulatedNode node : world.nodes()) {
             Log log = on(node.id()).raft().map(RaftMember::log).orElse(null);
             for (long index = log == null ? last : log.commitIndex();
                     index > last && index > log.baseIndex();

@@ -47,7 +47,7 @@ class Observer implements Replica {
 
     private static final class OfStoring extends Observer implements StoringReplica {
         private final StoringReplica storing;
-        private final Member member;
+        private final SimulatedMember member;
 
         OfStoring(Opener real, Group group, Program program, ReplicaContext context, Checkpoint checkpoint) {
             super(real::open, group, program, context, checkpoint);

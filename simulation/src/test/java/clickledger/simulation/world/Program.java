@@ -55,8 +55,8 @@ final class Program implements Machine {
 
     private final World world;
     private final Scheduler scheduler;
-    private final Dice dice;
-    private final Node node;
+    private final PartDice dice;
+    private final SimulatedNode node;
     private final SimulatedLoop loop;
     private final SimulatedTransport transport;
     private final Conduct conduct;
@@ -72,7 +72,7 @@ final class Program implements Machine {
     private boolean alive = true;
     private boolean paused;
 
-    Program(World world, Node node) {
+    Program(World world, SimulatedNode node) {
         this.world = world;
         this.node = node;
         scheduler = world.scheduler();
@@ -212,7 +212,7 @@ final class Program implements Machine {
         return scheduler;
     }
 
-    Node node() {
+    SimulatedNode node() {
         return node;
     }
 
@@ -238,7 +238,7 @@ final class Program implements Machine {
                 Shards.class,
                 replication.router(),
                 (method, arguments, call) -> method.equals("callNode") && NOT_SERVED.contains(arguments[1].getClass())
-                        ? Caller.absent()
+                        ? SimulatedCaller.absent()
                         : call.get());
         Peers peers = replication.peers();
         return new NodeServices(
@@ -314,7 +314,7 @@ final class Program implements Machine {
     /** A future's callback swallows a crash and goes on, so every effect checks that its program still lives. */
     void checkAlive() {
         if (!alive) {
-            throw new Node.Crash();
+            throw new SimulatedNode.Crash();
         }
     }
 

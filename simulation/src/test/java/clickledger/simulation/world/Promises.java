@@ -30,7 +30,7 @@ public final class Promises {
     /** @param marked whether the mark beside the configuration is sure to show the count */
     private record Synced(RaftMember member, long count, boolean marked) {}
 
-    private final Node node;
+    private final SimulatedNode node;
     private final Map<Incarnation, Synced> logs = new HashMap<>();
 
     /** The shards whose logs may have lost their ends in a way that only a mark can show. */
@@ -41,7 +41,7 @@ public final class Promises {
 
     private boolean wasPutBackUnwitnessed;
 
-    Promises(Node node) {
+    Promises(SimulatedNode node) {
         this.node = node;
     }
 
@@ -77,7 +77,7 @@ public final class Promises {
                         return false;
                     }
                     Set<Integer> all =
-                            node.world().nodes().stream().map(Node::id).collect(Collectors.toSet());
+                            node.world().nodes().stream().map(SimulatedNode::id).collect(Collectors.toSet());
                     forgetful.put(incarnation(member.get()), onlyIfSafe ? all : witnesses);
                 }
             }
@@ -93,7 +93,7 @@ public final class Promises {
     }
 
     /** A fault has taken that node's marks of this machine, so it no longer knows better. */
-    public void isForgottenBy(Node witness) {
+    public void isForgottenBy(SimulatedNode witness) {
         outdated.values().forEach(witnesses -> witnesses.remove(witness.id()));
     }
 
@@ -186,7 +186,7 @@ public final class Promises {
     private Set<Integer> fellowsThatKnowBetter(Group group, RecoveredLog old) throws IOException {
         MarkFile.Key key = new MarkFile.Key(node.id(), group.shard(), old.self().incarnation());
         Set<Integer> witnesses = new HashSet<>();
-        for (Node fellow : fellows(group)) {
+        for (SimulatedNode fellow : fellows(group)) {
             if (fellow.program().isEmpty()) {
                 // Its disk would report the sync to a program that has died.
                 fellow.configDisk().onStep(_ -> {});
@@ -204,15 +204,15 @@ public final class Promises {
         return witnesses;
     }
 
-    private List<Node> fellows(Group group) {
+    private List<SimulatedNode> fellows(Group group) {
         return group.members().stream()
-                .map(Member::node)
+                .map(SimulatedMember::node)
                 .filter(other -> other.id() != node.id())
                 .toList();
     }
 
     private Optional<RaftMember> member(ShardId shard) {
-        return new Member(node, shard).raft();
+        return new SimulatedMember(node, shard).raft();
     }
 
     private static Incarnation incarnation(RaftMember member) {

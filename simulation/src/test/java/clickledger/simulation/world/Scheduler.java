@@ -16,7 +16,7 @@ public final class Scheduler {
     private final Agenda agenda = new Agenda();
     private final long seed;
     private final SplittableRandom random;
-    private final Map<String, Dice> dice = new HashMap<>();
+    private final Map<String, PartDice> dice = new HashMap<>();
     private Set<Invariant> demanded = EnumSet.allOf(Invariant.class);
     private long scheduled;
     private int eventsThisMs;
@@ -28,8 +28,8 @@ public final class Scheduler {
     }
 
     /** The stream of a part that tests share, such as a link or the readers. The same name gives the same stream. */
-    public Dice dice(String part) {
-        return dice.computeIfAbsent(part, _ -> new Dice(seed, part));
+    public PartDice dice(String part) {
+        return dice.computeIfAbsent(part, _ -> new PartDice(seed, part));
     }
 
     /** The stream of the test's own script, and of the cluster that it sets up. Everything else has its {@link #dice}. */
@@ -73,7 +73,7 @@ public final class Scheduler {
             check(eventsThisMs < MAX_EVENTS_PER_MS, Invariant.LIVE_AFTER_HEALING, () -> "a loop spins");
             try {
                 task.run();
-            } catch (Node.Crash _) {
+            } catch (SimulatedNode.Crash _) {
                 // The node has stopped its replicas already.
             }
         }

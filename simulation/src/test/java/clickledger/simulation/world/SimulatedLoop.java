@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /** A loop of one program: the node's, or that of one run of a replica. Work on "other threads" runs whole, at a random later moment. */
 final class SimulatedLoop implements NodeLoop, ReplicaLoop {
     private final Scheduler scheduler;
-    private final Dice dice;
+    private final PartDice dice;
     private final Program program;
     private final LongSupplier clock;
     private final Consumer<Throwable> onFailure;
@@ -34,7 +34,7 @@ final class SimulatedLoop implements NodeLoop, ReplicaLoop {
 
     SimulatedLoop(
             Scheduler scheduler,
-            Dice dice,
+            PartDice dice,
             Program program,
             LongSupplier clock,
             Consumer<Throwable> onFailure,

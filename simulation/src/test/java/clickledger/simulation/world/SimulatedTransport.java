@@ -39,12 +39,12 @@ final class SimulatedTransport implements Transport {
         return wiring.onRoute(node, request, call(wiring.use(node, request.lane()), request, timeoutMs));
     }
 
-    <R> CompletableFuture<R> call(Network.Path path, Request<R> request, long timeoutMs) {
+    <R> CompletableFuture<R> call(SimulatedNetwork.Path path, Request<R> request, long timeoutMs) {
         int node = path.to();
         program.checkAlive();
         program.node().promises().check(node, request);
         if (!knows(node)) {
-            return Caller.absent();
+            return SimulatedCaller.absent();
         }
         return world.network().call(path, request, timeoutMs, program.loop(), deliveryTo(node));
     }

@@ -18,13 +18,13 @@ final class SimulatedWiring implements Wiring {
     private final Map<Integer, Route> routes = new HashMap<>();
 
     private static final class Route {
-        final Network.Path path;
+        final SimulatedNetwork.Path path;
         final Map<Lane, Long> waitingSinceMs = new EnumMap<>(Lane.class);
         final Map<Long, CompletableFuture<?>> calls = new LinkedHashMap<>();
         long begun;
         long answers;
 
-        Route(Network.Path path) {
+        Route(SimulatedNetwork.Path path) {
             this.path = path;
         }
     }
@@ -35,7 +35,7 @@ final class SimulatedWiring implements Wiring {
     }
 
     /** The path of a message that leaves now. */
-    Network.Path use(int node, Lane lane) {
+    SimulatedNetwork.Path use(int node, Lane lane) {
         if (lane == Lane.PROBE || node == transport.self()) {
             return path(node, DIRECT);
         }
@@ -92,17 +92,17 @@ final class SimulatedWiring implements Wiring {
         return routes.computeIfAbsent(node, _ -> new Route(path(node, DIRECT)));
     }
 
-    private Network.Path path(int node, int via) {
+    private SimulatedNetwork.Path path(int node, int via) {
         return via == DIRECT
-                ? Network.Path.direct(transport.self(), node)
-                : new Network.Path(
+                ? SimulatedNetwork.Path.direct(transport.self(), node)
+                : new SimulatedNetwork.Path(
                         transport.self(),
                         via,
                         node,
                         onward -> world.node(via).program().ifPresent(relay -> relay.run(onward)));
     }
 
-    private boolean isHeldUp(Network.Path path, Lane lane) {
+    private boolean isHeldUp(SimulatedNetwork.Path path, Lane lane) {
         return !runs(path.to())
                 || (path.via() != DIRECT && !runs(path.via()))
                 || world.network().holdsUp(path, lane);

@@ -212,11 +212,11 @@ final class SteppingDisk {
         return program.node().world().awaitedFiles();
     }
 
-    private Member member(ShardId shard) {
-        return new Member(program.node(), shard);
+    private SimulatedMember member(ShardId shard) {
+        return new SimulatedMember(program.node(), shard);
     }
 
-    private clickledger.simulation.world.Disk folder(ShardId shard) {
+    private clickledger.simulation.world.ReplicaDisk folder(ShardId shard) {
         return member(shard).disk();
     }
 

@@ -21,7 +21,7 @@ final class TimeBounds {
     private final World world;
     private final Scheduler scheduler;
     private final Map<ShardId, Long> leaderlessSinceMs = new HashMap<>();
-    private List<Node> caughtUp = List.of();
+    private List<SimulatedNode> caughtUp = List.of();
     private long rosterVersion;
     private long rostersDifferSinceMs;
 
@@ -32,7 +32,7 @@ final class TimeBounds {
 
     void watch() {
         scheduler.after(POLL_MS, () -> {
-            caughtUp = world.nodes().stream().filter(Node::hasCaughtUp).toList();
+            caughtUp = world.nodes().stream().filter(SimulatedNode::hasCaughtUp).toList();
             world.groups().forEach(this::checkFailover);
             if (scheduler.nowMs() % 1000 == 0) {
                 checkRosters();
@@ -59,7 +59,7 @@ final class TimeBounds {
 
     private boolean hasSoundLeader(Group group) {
         return world.nodes().stream()
-                .filter(Node::running)
+                .filter(SimulatedNode::running)
                 .filter(node -> node.program().orElseThrow().stuckForMs(group.shard()) < STALL_MS)
                 .filter(node -> group.on(node.id()).duty() == Duty.COMPUTING)
                 .flatMap(node -> group.on(node.id()).raft().stream())

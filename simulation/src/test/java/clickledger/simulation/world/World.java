@@ -39,7 +39,7 @@ public final class World {
 
     /** A further part of each node's program, which starts and dies with it. */
     public interface NodePart {
-        void start(Node node, Machine machine, Transport transport, Shards shards) throws IOException;
+        void start(SimulatedNode node, Machine machine, Transport transport, Shards shards) throws IOException;
     }
 
     /** What replicas that only store have done. */
@@ -55,17 +55,17 @@ public final class World {
     private final Scheduler scheduler;
     private final Replica.Factory replicas;
     private final Layout layout;
-    private final Network network;
-    private final List<Node> nodes = new ArrayList<>();
+    private final SimulatedNetwork network;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<Group> groups = new CopyOnWriteArrayList<>();
     private final Map<ShardId, Group> unfounded = new LinkedHashMap<>();
     private final Founders founders = new Founders(this);
     private final AwaitedFiles awaitedFiles = new AwaitedFiles(this);
-    private Consumer<Node> onEvent = _ -> {};
+    private Consumer<SimulatedNode> onEvent = _ -> {};
     private ClusterDefinition definition;
-    private NodeService service = (_, _) -> Caller.absent();
+    private NodeService service = (_, _) -> SimulatedCaller.absent();
     private boolean trustsEveryDisk;
-    private Buckets buckets;
+    private SimulatedBuckets buckets;
     private long lastWordMs = Long.MIN_VALUE;
     private long outsideCalls;
     private Restore restored;
@@ -80,14 +80,14 @@ public final class World {
         Logs.require();
         this.scheduler = scheduler;
         this.replicas = replicas;
-        network = new Network(scheduler);
+        network = new SimulatedNetwork(scheduler);
         this.layout = layout;
         network.setDistances(layout);
         definition = define(spec, layout, null);
         spec.initialMap().allShards().forEach(shard -> groups.add(new Group(this, shard)));
         IntStream.rangeClosed(1, layout.zones().size())
-                .forEach(id -> nodes.add(new Node(this, id, scheduler.random())));
-        scheduler.after(0, () -> nodes.forEach(Node::start));
+                .forEach(id -> nodes.add(new SimulatedNode(this, id, scheduler.random())));
+        scheduler.after(0, () -> nodes.forEach(SimulatedNode::start));
         new TimeBounds(this).watch();
     }
 
@@ -98,7 +98,7 @@ public final class World {
         nodes.forEach(this::seed);
     }
 
-    void seed(Node node) {
+    void seed(SimulatedNode node) {
         try {
             restored.seed(new Seeding(node.config(), node.dataDisk()));
         } catch (IOException e) {
@@ -125,12 +125,12 @@ public final class World {
     }
 
     /** Before anything has run. */
-    public void offloadTo(Buckets both) {
+    public void offloadTo(SimulatedBuckets both) {
         buckets = both;
     }
 
     /** Null unless it offloads. */
-    Buckets buckets() {
+    SimulatedBuckets buckets() {
         return buckets;
     }
 
@@ -166,11 +166,11 @@ public final class World {
     }
 
     /** The listener hears where a log has been opened or deleted, a member has begun to lead, or its voters have changed. */
-    public void onEvent(Consumer<Node> listener) {
+    public void onEvent(Consumer<SimulatedNode> listener) {
         onEvent = listener;
     }
 
-    void happened(Node where) {
+    void happened(SimulatedNode where) {
         onEvent.accept(where);
     }
 
@@ -207,22 +207,22 @@ public final class World {
         return definition.spec();
     }
 
-    public Network network() {
+    public SimulatedNetwork network() {
         return network;
     }
 
-    public List<Node> nodes() {
+    public List<SimulatedNode> nodes() {
         return nodes;
     }
 
-    public Node node(int id) {
+    public SimulatedNode node(int id) {
         return nodes.get(id - 1);
     }
 
     /** Adds a machine, has the roster changed, which may name it before it answers, and gives it the addresses. */
-    public Node enlist(Supplier<Roster> change) {
-        Node node =
-                new Node(this, nodes.size() + 1, scheduler.dice("new machines").split());
+    public SimulatedNode enlist(Supplier<Roster> change) {
+        SimulatedNode node = new SimulatedNode(
+                this, nodes.size() + 1, scheduler.dice("new machines").split());
         nodes.add(node);
         Roster roster = change.get();
         try {
@@ -287,17 +287,18 @@ public final class World {
 
     /** For how long nothing has been wrong with the network or any node. */
     long calmForMs() {
-        return nodes.stream().mapToLong(Node::calmForMs).reduce(network.calmForMs(), Math::min);
+        return nodes.stream().mapToLong(SimulatedNode::calmForMs).reduce(network.calmForMs(), Math::min);
     }
 
     /** How clients reach the cluster. */
     public Shards outside() {
-        return new Caller(this);
+        return new SimulatedCaller(this);
     }
 
     /** As a client's call goes: to one node, whose router finds the leader. */
-    public <R> CompletableFuture<R> callThrough(Node gateway, ShardId shard, Request<R> request, long timeoutMs) {
-        return new Caller(this).callThrough(gateway.id(), shard, request, timeoutMs);
+    public <R> CompletableFuture<R> callThrough(
+            SimulatedNode gateway, ShardId shard, Request<R> request, long timeoutMs) {
+        return new SimulatedCaller(this).callThrough(gateway.id(), shard, request, timeoutMs);
     }
 
     long nextCall() {
@@ -323,7 +324,7 @@ public final class World {
     }
 
     /** A machine that was replaced may have its successor's address. */
-    Node machineAt(int id) {
+    SimulatedNode machineAt(int id) {
         return node(id).predecessor()
                 .filter(old -> old.running() && scheduler.dice("addresses").chance(0.1))
                 .orElse(node(id));

@@ -13,7 +13,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import java.util.EnumSet;
 import java.util.List;
@@ -129,7 +129,7 @@ public final class ParquetArchive implements ArchiveFormat {
         }
 
         @Override
-        public void verdict(long position, long stampMs, Verdict verdict) {
+        public void verdict(long position, long stampMs, FraudVerdict verdict) {
             VerdictTable.write(verdicts, position, stampMs, verdict);
         }
     }

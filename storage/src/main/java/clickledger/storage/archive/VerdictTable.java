@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
 import clickledger.core.clicks.ids.VerdictRow;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.Locale;
 
@@ -35,7 +35,7 @@ final class VerdictTable {
 
     private VerdictTable() {}
 
-    static void write(ParquetWriter out, long position, long stampMs, Verdict verdict) {
+    static void write(ParquetWriter out, long position, long stampMs, FraudVerdict verdict) {
         out.integers(POSITION).add(position);
         out.integers(STAMP).add(stampMs);
         out.texts(VERDICT_ID).add(verdict.verdictId());
@@ -53,10 +53,10 @@ final class VerdictTable {
     }
 
     static VerdictRow read(ParquetReader in, int row) {
-        Verdict verdict = new Verdict(
+        FraudVerdict verdict = new FraudVerdict(
                 in.text(VERDICT_ID, row),
                 in.text(CLICK_ID, row),
-                Verdict.Action.valueOf(in.text(ACTION, row).toUpperCase(Locale.ROOT)),
+                FraudVerdict.Action.valueOf(in.text(ACTION, row).toUpperCase(Locale.ROOT)),
                 in.textOrNull(REASON, row),
                 in.integerOrNull(EVENT_TIME, row),
                 in.text(AUTHOR, row),

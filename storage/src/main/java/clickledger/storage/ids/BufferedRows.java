@@ -8,7 +8,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.VerdictRows;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -72,7 +72,7 @@ record BufferedRows(
         return new VerdictRow(position, stampAt(row), verdictAt(row));
     }
 
-    private Verdict verdictAt(int row) {
+    private FraudVerdict verdictAt(int row) {
         return VerdictRows.read(new ByteReader(bytes, offsets[row], bytes.length));
     }
 

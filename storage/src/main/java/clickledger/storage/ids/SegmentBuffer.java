@@ -8,7 +8,7 @@ import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.VerdictRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -191,7 +191,7 @@ final class SegmentBuffer {
         return RowMarks.kindOf(marks[row]) == RowMarks.CLICK ? row : origins.getInt(duplicateAt(row));
     }
 
-    void appendVerdict(Verdict verdict, long stampMs) {
+    void appendVerdict(FraudVerdict verdict, long stampMs) {
         int row = addRows(1, stampMs);
         offsets[row] = bytes.size();
         marks[row] = RowMarks.VERDICT;

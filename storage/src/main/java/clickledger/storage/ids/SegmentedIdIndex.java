@@ -17,7 +17,7 @@ import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.StateDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -262,7 +262,7 @@ public final class SegmentedIdIndex implements IdIndex {
     }
 
     @Override
-    public void appendVerdict(Verdict verdict, long stampMs) {
+    public void appendVerdict(FraudVerdict verdict, long stampMs) {
         segments.open().appendVerdict(verdict, stampMs);
     }
 

@@ -1,7 +1,7 @@
 package clickledger.storage.archive;
 
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
@@ -29,7 +29,7 @@ final class ChangingRows {
                 rows.add(stampMs, new Attempt(id, 1 + row / 700, ad, eventTimeMs, random.nextInt(1 << 20), source));
                 if (row == 0 || random.nextInt(verdictsOneIn) == 0) {
                     Long given = source == null ? null : eventTimeMs;
-                    rows.add(stampMs, new Verdict("v" + row, id, Verdict.Action.VOID, source, given, "rule"));
+                    rows.add(stampMs, new FraudVerdict("v" + row, id, FraudVerdict.Action.VOID, source, given, "rule"));
                 }
             }
         }

@@ -21,7 +21,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,7 +101,7 @@ class ParquetArchiveTest {
             UUID id = new UUID(i < 16_384 ? 7 : random.nextLong(), random.nextLong());
             rows.add(START_MS, new Attempt(id.toString(), 1, 1, START_MS, 1, null));
         }
-        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+        rows.add(START_MS, new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, ""));
 
         ArchivedSegment segment = write(rows);
 
@@ -179,7 +179,7 @@ class ParquetArchiveTest {
         SampleSegment rows = new SampleSegment();
         for (int i = 0; i < 2500; i++) {
             rows.add(START_MS, new Attempt("c" + i, 1, 1, START_MS, 0, i < 1024 ? "" : null));
-            rows.add(START_MS, new Verdict("v", "c" + i, Verdict.Action.VOID, null, null, ""));
+            rows.add(START_MS, new FraudVerdict("v", "c" + i, FraudVerdict.Action.VOID, null, null, ""));
         }
         ArchivedSegment segment = write(rows);
 
@@ -196,7 +196,7 @@ class ParquetArchiveTest {
             String source = i < 1024 || i % 7 == 0 ? null : "https://example.org/" + (i < 135_000 ? i : i % 3);
             rows.add(START_MS, new Attempt("c" + i, 1, 1, START_MS, 0, source));
         }
-        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+        rows.add(START_MS, new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, ""));
         ArchivedSegment segment = write(rows);
 
         for (SampleSegment read : List.of(scan(segment), readWithDuckDb(segment))) {
@@ -254,7 +254,7 @@ class ParquetArchiveTest {
             int ad = random.nextInt(ads);
             rows.add(START_MS, new Attempt("c" + i, ids[ad / 7], ids[ad], START_MS, 1, null));
         }
-        rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, ""));
+        rows.add(START_MS, new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, ""));
         return rows;
     }
 
@@ -306,7 +306,7 @@ class ParquetArchiveTest {
     void scatteredPositionsAreFoundAmongBurstsOfVerdicts() {
         SampleSegment rows = awkwardRows(2, 140_000);
         for (int i = 0; i < 50_000; i++) {
-            rows.add(2 * START_MS, new Verdict("v" + i, "c", Verdict.Action.VOID, null, null, "rule"));
+            rows.add(2 * START_MS, new FraudVerdict("v" + i, "c", FraudVerdict.Action.VOID, null, null, "rule"));
         }
         rows.add(2 * START_MS, new Attempt("last", 1, 1, START_MS, 1, null));
         ArchivedSegment segment = write(rows);
@@ -347,7 +347,7 @@ class ParquetArchiveTest {
                 rows.add(START_MS, new Attempt("c", 1, 1, START_MS, 1, "s"));
                 attempts.add(rows.attempts.getLast().position());
             } else {
-                rows.add(START_MS, new Verdict("v", "c", Verdict.Action.VOID, null, null, "rule"));
+                rows.add(START_MS, new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, "rule"));
                 verdicts.add(rows.verdicts.getLast().position());
             }
         }
@@ -477,10 +477,11 @@ class ParquetArchiveTest {
             String text = texts[random.nextInt(texts.length)];
             rows.add(stampMs, new Attempt(id, advertiser, random.nextLong(1, Long.MAX_VALUE), eventTimeMs, cost, text));
             if (i % 50 == 0) {
-                Verdict.Action action = random.nextBoolean() ? Verdict.Action.VOID : Verdict.Action.RETRACT;
+                FraudVerdict.Action action =
+                        random.nextBoolean() ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT;
                 rows.add(
                         stampMs,
-                        new Verdict(
+                        new FraudVerdict(
                                 "v" + i,
                                 id,
                                 action,
@@ -513,10 +514,10 @@ class ParquetArchiveTest {
             }
             try (ResultSet row = sql.executeQuery(selectAll(segment.verdicts()))) {
                 while (row.next()) {
-                    Verdict verdict = new Verdict(
+                    FraudVerdict verdict = new FraudVerdict(
                             row.getString("verdict_id"),
                             row.getString("click_id"),
-                            Verdict.Action.valueOf(row.getString("action").toUpperCase(Locale.ROOT)),
+                            FraudVerdict.Action.valueOf(row.getString("action").toUpperCase(Locale.ROOT)),
                             row.getString("reason"),
                             (Long) row.getObject("event_time_ms"),
                             row.getString("author"),

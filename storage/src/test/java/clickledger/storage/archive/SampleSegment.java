@@ -5,13 +5,13 @@ import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.clicks.ids.SegmentInfo;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Rows held as plain records: a segment to write, and a visitor that collects what is read back. */
 final class SampleSegment implements RawSegment, RawSegment.Visitor {
-    record VerdictRow(long position, long stampMs, Verdict verdict) {}
+    record VerdictRow(long position, long stampMs, FraudVerdict verdict) {}
 
     static final long FIRST_POSITION = 5_000_000_000L;
 
@@ -25,7 +25,7 @@ final class SampleSegment implements RawSegment, RawSegment.Visitor {
         attempts.add(new Row(nextPosition(stampMs), stampMs, attempt));
     }
 
-    void add(long stampMs, Verdict verdict) {
+    void add(long stampMs, FraudVerdict verdict) {
         verdicts.add(new VerdictRow(nextPosition(stampMs), stampMs, verdict));
     }
 
@@ -59,7 +59,7 @@ final class SampleSegment implements RawSegment, RawSegment.Visitor {
     }
 
     @Override
-    public void verdict(long position, long stampMs, Verdict verdict) {
+    public void verdict(long position, long stampMs, FraudVerdict verdict) {
         verdicts.add(new VerdictRow(position, stampMs, verdict));
     }
 }

@@ -8,7 +8,7 @@ import clickledger.core.clicks.ClickShardStatus;
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.storage.ids.SegmentedIdIndex;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class ApplyBenchmark {
         SplittableRandom random = new SplittableRandom(1);
         for (int entry = 0; entry < ENTRIES; entry++) {
             List<Attempt> attempts = new ArrayList<>();
-            List<Verdict> voids = new ArrayList<>();
+            List<FraudVerdict> voids = new ArrayList<>();
             for (int i = 0; i < ENTRY_ATTEMPTS; i++) {
                 String id = new UUID(random.nextLong(), random.nextLong()).toString();
                 long skewed = random.nextInt(5) < 2 ? ADS + 1L : (long) Math.pow(ADS, random.nextDouble());
@@ -73,7 +73,7 @@ public final class ApplyBenchmark {
                 attempts.add(
                         new Attempt(id, 1 + ad % 400_000, ad, timeMs, 10_000L + random.nextInt(2_000_000), "pub-88"));
                 if (random.nextDouble() < voided) {
-                    voids.add(new Verdict("v-" + id, id, Verdict.Action.VOID, "bots", timeMs, "analyst"));
+                    voids.add(new FraudVerdict("v-" + id, id, FraudVerdict.Action.VOID, "bots", timeMs, "analyst"));
                 }
             }
             shard.call(LoneShard.request(attempts));

@@ -6,8 +6,8 @@ import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static clickledger.core.model.ItemStatus.PENDING;
 import static clickledger.core.model.ItemStatus.TOO_OLD;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,8 +18,8 @@ import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -196,8 +196,8 @@ class BackfillRulesTest {
         return id.voids().waitingVoids(id.verdicts());
     }
 
-    private static Verdict retraction(String verdictId) {
-        return new Verdict(verdictId, "c", Verdict.Action.RETRACT, null, null, "analyst");
+    private static FraudVerdict retraction(String verdictId) {
+        return new FraudVerdict(verdictId, "c", FraudVerdict.Action.RETRACT, null, null, "analyst");
     }
 
     private static Attempt row(String clickId, long eventTimeMs) {

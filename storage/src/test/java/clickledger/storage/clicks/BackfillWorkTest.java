@@ -16,7 +16,7 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.time.AdvanceClock;
@@ -107,7 +107,7 @@ class BackfillWorkTest {
         shard.advanceTo(START_MS + 7 * DAY_MS);
         assertThat(shard.store(IntStream.range(0, ROWS)
                         .mapToObj(id -> voidOf("v", "c" + id, null, null))
-                        .toArray(Verdict[]::new)))
+                        .toArray(FraudVerdict[]::new)))
                 .containsOnly(PENDING);
 
         assertThat(shard.store(many(id -> row("c" + id)))).containsOnly(DUPLICATE);
@@ -153,7 +153,7 @@ class BackfillWorkTest {
         shard.call(new SaveCheckpoint());
         shard.store(row(STUCK));
         shard.loop().delaySearches(2000);
-        Verdict inexact = voidOf("v", STUCK, START_MS - 5, null);
+        FraudVerdict inexact = voidOf("v", STUCK, START_MS - 5, null);
 
         assertThatThrownBy(() -> shard.store(inexact)).hasMessageContaining("still searching");
 
@@ -168,7 +168,7 @@ class BackfillWorkTest {
 
         assertThat(shard.store(IntStream.rangeClosed(0, ClickRules.MAX_WAITING_VOIDS)
                         .mapToObj(number -> voidOf("v" + number, "c", START_MS + 1, null))
-                        .toArray(Verdict[]::new)))
+                        .toArray(FraudVerdict[]::new)))
                 .containsOnly(ACCEPTED);
     }
 
@@ -258,11 +258,11 @@ class BackfillWorkTest {
         return click(clickId).backfilledAs("outage");
     }
 
-    private static Verdict voidOf(String verdictId, String clickId, Long eventTimeMs, Long advertiserId) {
-        return new Verdict(
+    private static FraudVerdict voidOf(String verdictId, String clickId, Long eventTimeMs, Long advertiserId) {
+        return new FraudVerdict(
                 verdictId,
                 clickId,
-                Verdict.Action.VOID,
+                FraudVerdict.Action.VOID,
                 null,
                 eventTimeMs,
                 "analyst",

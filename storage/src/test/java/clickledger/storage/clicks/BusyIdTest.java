@@ -3,16 +3,16 @@ package clickledger.storage.clicks;
 import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.explain.LookUpVerdicts;
 import clickledger.core.io.Header;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -98,9 +98,9 @@ class BusyIdTest {
 
     private void voidFor(String name, IntStream advertisers) {
         shard.store(advertisers
-                .mapToObj(id ->
-                        new Verdict(name + "-" + id, "c", Verdict.Action.VOID, null, null, "test", (long) id, null, 2))
-                .toArray(Verdict[]::new));
+                .mapToObj(id -> new FraudVerdict(
+                        name + "-" + id, "c", FraudVerdict.Action.VOID, null, null, "test", (long) id, null, 2))
+                .toArray(FraudVerdict[]::new));
     }
 
     private static Attempt backfilled(long advertiserId) {
@@ -113,7 +113,7 @@ class BusyIdTest {
         List.of(50, 100, 150).forEach(day -> voidAndRetract(day, 1));
         moveToDay(180);
         shard.store(click("c", START_MS + 180 * DAY_MS));
-        Verdict shared = voidOf("shared", "c", null);
+        FraudVerdict shared = voidOf("shared", "c", null);
         assertThat(shard.store(shared, shared)).containsExactly(ACCEPTED, DUPLICATE);
     }
 
@@ -126,7 +126,7 @@ class BusyIdTest {
         shard.store(IntStream.range(0, times)
                 .mapToObj(turn -> day + "-" + turn)
                 .flatMap(id -> Stream.of(voidOf(id, "c", null), retractionOf(id, "c")))
-                .toArray(Verdict[]::new));
+                .toArray(FraudVerdict[]::new));
     }
 
     private void moveToDay(int day) {

@@ -15,7 +15,7 @@ import clickledger.core.ledger.Reason;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,14 +27,14 @@ class CausesTest {
     @Test
     void aCreditForAnOldClickKeepsItsCausesFor62DaysAndThenNamesTheExport() {
         Attempt click = new Attempt("old", 17, 4211, START_MS, 250_000, "farm");
-        shard.store(Samples.click("other", START_MS));
+        shard.store(SampleRows.click("other", START_MS));
         passDays(0, 0);
         shard.advanceTo(START_MS + DAY_MS / 2);
         shard.store(click, click);
         passDays(1, 59);
         long voidedMs = START_MS + 59 * DAY_MS;
         long position = end();
-        shard.store(Samples.voidOf("v", "old", START_MS));
+        shard.store(SampleRows.voidOf("v", "old", START_MS));
         Publish.SourceRange range = new Publish.SourceRange(position, end(), voidedMs, voidedMs);
         LedgerEntry credit = entry(Reason.FRAUD, voidedMs);
 
@@ -57,13 +57,13 @@ class CausesTest {
         int clicks = 50_000;
         for (int first = 0; first < clicks; first += 10_000) {
             shard.store(IntStream.range(first, first + 10_000)
-                    .mapToObj(id -> Samples.click("c" + id, START_MS))
+                    .mapToObj(id -> SampleRows.click("c" + id, START_MS))
                     .toArray(Attempt[]::new));
         }
         for (int first = 0; first < clicks; first += 10_000) {
             shard.store(IntStream.range(first, first + 10_000)
-                    .mapToObj(id -> Samples.voidOf("v", "c" + id, START_MS))
-                    .toArray(Verdict[]::new));
+                    .mapToObj(id -> SampleRows.voidOf("v", "c" + id, START_MS))
+                    .toArray(FraudVerdict[]::new));
         }
         Publish.SourceRange range = new Publish.SourceRange(0, end(), START_MS, START_MS);
         shard.settle();
@@ -87,12 +87,13 @@ class CausesTest {
     void aStepListsFewCausesIfTheirReasonsAreLong() {
         String reason = "不".repeat(1000);
         shard.store(IntStream.range(0, 2000)
-                .mapToObj(id -> Samples.click("c" + id, START_MS))
+                .mapToObj(id -> SampleRows.click("c" + id, START_MS))
                 .toArray(Attempt[]::new));
         for (int id = 0; id < 2000; id += 500) {
             shard.store(IntStream.range(id, id + 500)
-                    .mapToObj(each -> new Verdict("v", "c" + each, Verdict.Action.VOID, reason, START_MS, "ann"))
-                    .toArray(Verdict[]::new));
+                    .mapToObj(each ->
+                            new FraudVerdict("v", "c" + each, FraudVerdict.Action.VOID, reason, START_MS, "ann"))
+                    .toArray(FraudVerdict[]::new));
         }
         Publish.SourceRange range = new Publish.SourceRange(0, end(), START_MS, START_MS);
         LedgerEntry entry = entry(Reason.FRAUD, START_MS);
@@ -115,33 +116,33 @@ class CausesTest {
         shard.advanceTo(sentMs);
         shard.store(first, new Attempt("twice", 17, 4211, windowMs + 20_000, 5, null));
         for (int n = 0; n < 100; n++) {
-            shard.store(Samples.voidOf("v" + n, "twice", null), retraction("v" + n));
+            shard.store(SampleRows.voidOf("v" + n, "twice", null), retraction("v" + n));
         }
-        assertThat(turnedBy(Samples.voidOf("before", "twice", null))).isEqualTo(first);
+        assertThat(turnedBy(SampleRows.voidOf("before", "twice", null))).isEqualTo(first);
         shard.advanceTo(second.eventTimeMs() + DAY_MS);
-        shard.store(Samples.voidOf("waits", "twice", null));
+        shard.store(SampleRows.voidOf("waits", "twice", null));
         shard.store(second);
 
         assertThat(turnedAt(end() - 1, Reason.FRAUD)).isEqualTo(second);
         assertThat(turnedBy(retraction("before"))).isEqualTo(first);
         assertThat(turnedBy(retraction("waits"))).isEqualTo(second);
-        assertThat(turnedBy(Samples.voidOf("latest", "twice", null))).isEqualTo(second);
-        assertThat(turnedBy(Samples.voidOf("by its duplicate", "twice", windowMs + 24_000)))
+        assertThat(turnedBy(SampleRows.voidOf("latest", "twice", null))).isEqualTo(second);
+        assertThat(turnedBy(SampleRows.voidOf("by its duplicate", "twice", windowMs + 24_000)))
                 .isEqualTo(first);
         assertThat(turnedBy(retraction("latest"))).isEqualTo(second);
-        assertThat(turnedBy(Samples.voidOf("exact", "twice", second.eventTimeMs())))
+        assertThat(turnedBy(SampleRows.voidOf("exact", "twice", second.eventTimeMs())))
                 .isEqualTo(second);
         assertThat(turnedBy(retraction("by its duplicate"))).isEqualTo(first);
         assertThat(turnedBy(retraction("exact"))).isEqualTo(second);
     }
 
-    private static Verdict retraction(String verdictId) {
-        return new Verdict(verdictId, "twice", Verdict.Action.RETRACT, null, null, "ann");
+    private static FraudVerdict retraction(String verdictId) {
+        return new FraudVerdict(verdictId, "twice", FraudVerdict.Action.RETRACT, null, null, "ann");
     }
 
-    private Attempt turnedBy(Verdict verdict) {
+    private Attempt turnedBy(FraudVerdict verdict) {
         shard.store(verdict);
-        return turnedAt(end() - 1, verdict.action() == Verdict.Action.VOID ? Reason.FRAUD : Reason.REINSTATED);
+        return turnedAt(end() - 1, verdict.action() == FraudVerdict.Action.VOID ? Reason.FRAUD : Reason.REINSTATED);
     }
 
     private Attempt turnedAt(long position, Reason reason) {

@@ -2,9 +2,9 @@ package clickledger.storage.clicks;
 
 import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.coldClicks;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.coldClicks;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +17,8 @@ import clickledger.core.ledger.DeltaBatch;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.time.AdvanceClock;
 import java.util.ArrayList;
@@ -101,7 +101,7 @@ class ClickLeaderTest {
                         ItemStatus.EARLY, ACCEPTED, ItemStatus.EARLY, ItemStatus.IN_FUTURE, ItemStatus.DUPLICATE);
         assertThat(shard.store(click("a", limitMs + 1))).containsExactly(ItemStatus.EARLY);
         assertThat(shard.status().counters().attempts()).isEqualTo(3);
-        Verdict early = new Verdict("v", "a", Verdict.Action.VOID, null, limitMs + 1, "test");
+        FraudVerdict early = new FraudVerdict("v", "a", FraudVerdict.Action.VOID, null, limitMs + 1, "test");
         assertThat(refusalOf(shard.send(new StoreVerdicts(List.of(early))))).isEqualTo(Refusal.Code.UNAVAILABLE);
 
         shard.wallClockMs = OptionalLong.of(START_MS + 1);

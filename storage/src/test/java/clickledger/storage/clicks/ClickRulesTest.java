@@ -6,9 +6,9 @@ import static clickledger.core.model.ItemStatus.IN_FUTURE;
 import static clickledger.core.model.ItemStatus.PENDING;
 import static clickledger.core.model.ItemStatus.TOO_OLD;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
 import static clickledger.testkit.CountingModel.REACH_MS;
@@ -21,7 +21,7 @@ import clickledger.core.clicks.verdicts.AnsweredVerdict;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.time.AdvanceClock;
 import java.util.List;
@@ -57,7 +57,7 @@ class ClickRulesTest {
     @Test
     void aClientsClockDoesNotMoveTheWatermark() {
         assertThat(shard.store(click("ahead", START_MS + DAY_MS))).containsExactly(IN_FUTURE);
-        assertThat(shard.store(Samples.coldClicks("c", 10))).containsOnly(ACCEPTED);
+        assertThat(shard.store(SampleRows.coldClicks("c", 10))).containsOnly(ACCEPTED);
         assertThat(shard.netClicks()).isEqualTo(10);
         assertThat(shard.ledgers.getFirst().batches.getLast().throughMs()).isEqualTo(START_MS);
     }
@@ -131,10 +131,10 @@ class ClickRulesTest {
         shard.store(c1);
         shard.store(IntStream.range(0, 5000)
                 .mapToObj(i -> voidOf("v" + i, "c1", null))
-                .toArray(Verdict[]::new));
+                .toArray(FraudVerdict[]::new));
         shard.store(IntStream.range(1, 5000)
                 .mapToObj(i -> retractionOf("v" + i, "c1"))
-                .toArray(Verdict[]::new));
+                .toArray(FraudVerdict[]::new));
         assertThat(shard.netClicks()).isZero();
         shard.store(retractionOf("v0", "c1"));
         assertThat(shard.netClicks()).isOne();

@@ -8,8 +8,8 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.storage.clicks.RecordingLedger.Slice;
 import clickledger.storage.clicks.RecordingLedger.Sum;
@@ -156,9 +156,10 @@ class ClickShardPropertyTest {
                 assertThat(shard.store(attempts)).as("%s", List.of(attempts)).isEqualTo(expected);
             }
             default -> {
-                Verdict[] verdicts = Stream.generate(() -> traffic.verdict(oldVerdicts-- > 0 ? 1 : ClickRules.VERSION))
+                FraudVerdict[] verdicts = Stream.generate(
+                                () -> traffic.verdict(oldVerdicts-- > 0 ? 1 : ClickRules.VERSION))
                         .limit(count)
-                        .toArray(Verdict[]::new);
+                        .toArray(FraudVerdict[]::new);
                 List<ItemStatus> expected =
                         Stream.of(verdicts).map(sent -> model.add(sent, nowMs)).toList();
                 assertThat(shard.store(verdicts)).as("%s", List.of(verdicts)).isEqualTo(expected);

@@ -7,7 +7,7 @@ import clickledger.core.clicks.SavedShard;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -32,10 +32,10 @@ class ClickWayBackTest {
                 shard.store(new Attempt("c" + (8 * round + i), 1 + i % 3, i % 5, nowMs - i, 1000 + i, "pub-" + i % 2));
             }
             String clickId = "c" + 8 * round;
-            shard.store(new Verdict("v", clickId, Verdict.Action.VOID, "farm", null, "test"));
-            shard.store(new Verdict("v", clickId, Verdict.Action.RETRACT, null, null, "test"));
-            shard.store(new Verdict("w", clickId, Verdict.Action.VOID, "farm", null, "test"));
-            shard.store(new Verdict("v", "not-yet-" + round, Verdict.Action.VOID, "farm", null, "test"));
+            shard.store(new FraudVerdict("v", clickId, FraudVerdict.Action.VOID, "farm", null, "test"));
+            shard.store(new FraudVerdict("v", clickId, FraudVerdict.Action.RETRACT, null, null, "test"));
+            shard.store(new FraudVerdict("w", clickId, FraudVerdict.Action.VOID, "farm", null, "test"));
+            shard.store(new FraudVerdict("v", "not-yet-" + round, FraudVerdict.Action.VOID, "farm", null, "test"));
             shard.settle();
             shard.call(new SaveCheckpoint());
             shard.settle();

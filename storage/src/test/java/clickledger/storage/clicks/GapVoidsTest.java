@@ -5,8 +5,8 @@ import static clickledger.core.model.ItemStatus.AMBIGUOUS;
 import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static clickledger.core.model.ItemStatus.PENDING;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.ClusterSpec;

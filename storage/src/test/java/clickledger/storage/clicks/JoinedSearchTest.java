@@ -11,8 +11,8 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.testkit.KnownIssue;
 import java.util.Collections;
 import java.util.List;
@@ -149,8 +149,9 @@ class JoinedSearchTest {
     }
 
     /** It is of another advertiser than the click, and so waits. */
-    private static Verdict foreignVoid(String clickId) {
-        return new Verdict("v", clickId, Verdict.Action.VOID, null, START_MS, "analyst", 99L, null, ClickRules.VERSION);
+    private static FraudVerdict foreignVoid(String clickId) {
+        return new FraudVerdict(
+                "v", clickId, FraudVerdict.Action.VOID, null, START_MS, "analyst", 99L, null, ClickRules.VERSION);
     }
 
     private static Attempt click(String clickId) {

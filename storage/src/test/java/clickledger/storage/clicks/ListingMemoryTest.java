@@ -29,7 +29,7 @@ class ListingMemoryTest {
                         new ParquetArchive(),
                         ClickShard.DEFAULT_MAX_OUTBOX_BYTES,
                         () -> READS_AT_ONCE * 100L * Search.ATTEMPT_BYTES));
-        shard.store(Samples.coldClicks("c", 250));
+        shard.store(SampleRows.coldClicks("c", 250));
         ClickFilter all = new ClickFilter(null, null, null, START_MS - DAY_MS, START_MS + DAY_MS);
 
         List<Integer> sizes = new ArrayList<>();

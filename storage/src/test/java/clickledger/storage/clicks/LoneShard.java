@@ -21,8 +21,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.OrphanScanner;
@@ -219,7 +219,7 @@ final class LoneShard extends LoneContext<MemoryFileStore> implements Shards {
         return statuses(call(request(List.of(attempts))));
     }
 
-    List<ItemStatus> store(Verdict... verdicts) {
+    List<ItemStatus> store(FraudVerdict... verdicts) {
         return statuses(call(new StoreVerdicts(List.of(verdicts))));
     }
 

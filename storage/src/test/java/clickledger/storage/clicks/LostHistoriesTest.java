@@ -1,9 +1,9 @@
 package clickledger.storage.clicks;
 
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -6,8 +6,8 @@ import clickledger.core.clicks.ClickShard;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.verdicts.RunVerdictStore;
@@ -28,7 +28,8 @@ class LostIdIndexTest {
         for (int step = 0; step < STEPS; step++) {
             nowMs += STEP_MS;
             shard.advanceTo(nowMs);
-            shard.store(new Verdict("v" + step, "c" + 100 * step, Verdict.Action.VOID, "färm", null, "admin"));
+            shard.store(
+                    new FraudVerdict("v" + step, "c" + 100 * step, FraudVerdict.Action.VOID, "färm", null, "admin"));
             shard.store(attempts(100 * step, 100 * step + 150));
             shard.store(new Attempt("probe", 1, 2, nowMs, step, null), new Attempt("old", 1, 2, 5, 3, ""));
             shard.settle();

@@ -13,7 +13,7 @@ import clickledger.core.io.FileStore;
 import clickledger.core.io.Sha256;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
@@ -40,7 +40,7 @@ class LostManifestTest {
             shard.store(IntStream.range(150 * day, 150 * day + 150)
                     .mapToObj(id -> new Attempt("c" + id, 17, id % 7 + 1, nowMs - id, 250_000, "pub-" + id % 5))
                     .toArray(Attempt[]::new));
-            shard.store(new Verdict("v" + day, "c" + 150 * day, Verdict.Action.VOID, "farm", null, "admin"));
+            shard.store(new FraudVerdict("v" + day, "c" + 150 * day, FraudVerdict.Action.VOID, "farm", null, "admin"));
             shard.advanceTo(nowMs + 60_000);
             shard.store(new Attempt("late" + day, 1, 2, nowMs, 3, null));
             shard.settle();

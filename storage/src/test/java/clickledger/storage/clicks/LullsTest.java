@@ -7,8 +7,8 @@ import clickledger.core.io.Header;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
 import clickledger.storage.verdicts.RunVerdictStore;
@@ -58,8 +58,8 @@ class LullsTest {
                     assertThat(shard.store(attempts)).isEqualTo(plain.store(attempts));
                 }
                 default -> {
-                    Verdict[] verdicts =
-                            Stream.generate(traffic::verdict).limit(count).toArray(Verdict[]::new);
+                    FraudVerdict[] verdicts =
+                            Stream.generate(traffic::verdict).limit(count).toArray(FraudVerdict[]::new);
                     assertThat(shard.store(verdicts)).isEqualTo(plain.store(verdicts));
                 }
             }
@@ -113,8 +113,9 @@ class LullsTest {
         return shard;
     }
 
-    private static Verdict voidOf(String clickId) {
-        return new Verdict("v", clickId, Verdict.Action.VOID, null, null, "analyst", null, null, ClickRules.VERSION);
+    private static FraudVerdict voidOf(String clickId) {
+        return new FraudVerdict(
+                "v", clickId, FraudVerdict.Action.VOID, null, null, "analyst", null, null, ClickRules.VERSION);
     }
 
     /** These tests' requests have no tickets, so only lulls need that. */

@@ -1,7 +1,7 @@
 package clickledger.storage.clicks;
 
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
+import static clickledger.storage.clicks.SampleRows.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.requests.StoreAttempts;

@@ -9,7 +9,7 @@ import clickledger.core.explain.ChangeReads.ReadChanges;
 import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,7 @@ class OldStoriesTest {
         }
     }
 
-    private static Verdict voidAt(Long eventTimeMs) {
-        return new Verdict("vendor/" + eventTimeMs, ID, Verdict.Action.VOID, null, eventTimeMs, "ann");
+    private static FraudVerdict voidAt(Long eventTimeMs) {
+        return new FraudVerdict("vendor/" + eventTimeMs, ID, FraudVerdict.Action.VOID, null, eventTimeMs, "ann");
     }
 }

@@ -9,7 +9,7 @@ import clickledger.core.clicks.resend.RescuedVerdicts;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ class OrphanScannerTest {
         for (int first = 0; first < 4000; first += 500) {
             shard.store(IntStream.range(first, first + 500)
                     .mapToObj(id -> voidOf("c" + id, "不".repeat(800)))
-                    .toArray(Verdict[]::new));
+                    .toArray(FraudVerdict[]::new));
         }
         shard.store(new Attempt("last", 1, 1, START_MS, 5, null));
 
@@ -44,7 +44,7 @@ class OrphanScannerTest {
         shard.store(voidOf("c", "bot"));
         LoneShard successor = LoneShard.onManualClock();
         successor.store(click);
-        Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
+        FraudVerdict undo = new FraudVerdict("v", "c", FraudVerdict.Action.RETRACT, null, null, "ann");
         successor.call(new StoreVerdicts(List.of(undo), List.of(0)));
 
         successor.call(shard.resendFrom(0));
@@ -55,7 +55,7 @@ class OrphanScannerTest {
     @Test
     void aRetractionThatWasNeverCommittedWithdrawsNoVoidThatFollowedItsMiss() {
         Attempt click = new Attempt("c", 1, 1, START_MS, 5, null);
-        Verdict undo = new Verdict("v", "c", Verdict.Action.RETRACT, null, null, "ann");
+        FraudVerdict undo = new FraudVerdict("v", "c", FraudVerdict.Action.RETRACT, null, null, "ann");
         shard.store(click);
         shard.call(new StoreVerdicts(List.of(voidOf("c", "bot"), undo), List.of(1)));
         LoneShard successor = LoneShard.onManualClock();
@@ -68,7 +68,8 @@ class OrphanScannerTest {
         assertThat(successor.netClicks()).isZero();
     }
 
-    private static Verdict voidOf(String clickId, String reason) {
-        return new Verdict("v", clickId, Verdict.Action.VOID, reason, null, "ann", null, reason, ClickRules.VERSION);
+    private static FraudVerdict voidOf(String clickId, String reason) {
+        return new FraudVerdict(
+                "v", clickId, FraudVerdict.Action.VOID, reason, null, "ann", null, reason, ClickRules.VERSION);
     }
 }

@@ -11,8 +11,8 @@ import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.testkit.BorderTraffic;
 import clickledger.testkit.CountingModel;
 import java.util.List;
@@ -71,7 +71,7 @@ class PreviewPropertyTest {
         assertThat(store(rows)).as("%s", rows).isEqualTo(previewed);
     }
 
-    private void lookUpAndVoid(Verdict verdict) {
+    private void lookUpAndVoid(FraudVerdict verdict) {
         LookUpClicks.Name name =
                 new LookUpClicks.Name(verdict.clickId(), verdict.eventTimeMs(), verdict.advertiserId());
         List<LookUpClicks.Named> read =
@@ -106,11 +106,11 @@ class PreviewPropertyTest {
         return shard.store(attempts.toArray(Attempt[]::new));
     }
 
-    private static Verdict asNewVoid(String verdictId, Verdict like) {
-        return new Verdict(
+    private static FraudVerdict asNewVoid(String verdictId, FraudVerdict like) {
+        return new FraudVerdict(
                 verdictId,
                 like.clickId(),
-                Verdict.Action.VOID,
+                FraudVerdict.Action.VOID,
                 null,
                 like.eventTimeMs(),
                 like.author(),

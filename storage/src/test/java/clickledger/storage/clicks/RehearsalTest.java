@@ -19,7 +19,7 @@ class RehearsalTest {
     void itMeetsClicksRetriesAndVoidsAndLeavesTheReplicasFilesAlone() {
         LoneShard shard = new LoneShard(LoneShard.spec(true, "UTC", ClusterSpec.Salting.HOT, 40_000));
         shard.store(new Attempt("c", 1, 1, LoneShard.START_MS, 5, null));
-        shard.store(Samples.voidOf("v", "c", null));
+        shard.store(SampleRows.voidOf("v", "c", null));
         shard.call(new SaveCheckpoint());
         shard.settle();
         List<String> before = shard.files().list();

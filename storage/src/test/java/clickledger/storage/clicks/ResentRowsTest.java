@@ -8,8 +8,8 @@ import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ class ResentRowsTest {
         loser.store(click(START_MS));
         loser.store(click(START_MS));
         if (isVoid) {
-            loser.store(new Verdict("v", "c", Verdict.Action.VOID, null, null, "fraud"));
+            loser.store(new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, null, "fraud"));
         }
         loser.settle();
         winner.advanceTo(START_MS + laterByHours * HOUR_MS);
@@ -70,7 +70,7 @@ class ResentRowsTest {
         loser.store(click(START_MS));
         loser.call(undo);
         fork();
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         loser.settle();
         winner.advanceTo(START_MS + HOUR_MS);
         if (missIsLater) {
@@ -85,12 +85,12 @@ class ResentRowsTest {
     @ValueSource(booleans = {false, true})
     void aLastRetractionIsStoredThoughOneHadMissedBeforeItsVoid(boolean voidIsLost) {
         loseWhatFollowsAMiss();
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         if (!voidIsLost) {
-            winner.store(verdict(Verdict.Action.VOID));
+            winner.store(verdict(FraudVerdict.Action.VOID));
             sharedEntries = loser.log.size();
         }
-        loser.store(verdict(Verdict.Action.RETRACT));
+        loser.store(verdict(FraudVerdict.Action.RETRACT));
 
         assertThat(rescue()).last().isEqualTo(ItemStatus.ACCEPTED);
         assertThat(rescue()).containsOnly(ItemStatus.DUPLICATE);
@@ -101,12 +101,12 @@ class ResentRowsTest {
     @Test
     void aLastVoidIsListedIfAMissSeemsEarlier() {
         loseWhatFollowsAMiss();
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
 
         assertThat(rescue()).containsExactly(ItemStatus.AMBIGUOUS);
         assertThat(winner.netClicks()).isOne();
 
-        winner.store(verdict(Verdict.Action.VOID));
+        winner.store(verdict(FraudVerdict.Action.VOID));
         assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE);
     }
 
@@ -117,7 +117,7 @@ class ResentRowsTest {
         fork();
         loser.call(undo);
         loser.advanceTo(at(1));
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         loser.settle();
         winner.advanceTo(at(2));
         rescue();
@@ -137,21 +137,21 @@ class ResentRowsTest {
         if (comesAfterTheResend) {
             rescue();
         }
-        winner.store(verdict(Verdict.Action.VOID));
+        winner.store(verdict(FraudVerdict.Action.VOID));
         if (!comesAfterTheResend) {
             rescue();
         }
 
         assertThat(winner.call(retractIfFound()).mayHaveMissed(0)).isTrue();
         assertThat(winner.netClicks()).as("with the lost click").isOne();
-        assertThat(winner.store(verdict(Verdict.Action.RETRACT))).containsExactly(ItemStatus.ACCEPTED);
+        assertThat(winner.store(verdict(FraudVerdict.Action.RETRACT))).containsExactly(ItemStatus.ACCEPTED);
     }
 
     @Test
     @KnownIssue(failsWith = "the clicks after a repeat before the resend")
     void norDoesItBeforeTheResend() {
         loseAMiss();
-        winner.store(verdict(Verdict.Action.VOID));
+        winner.store(verdict(FraudVerdict.Action.VOID));
         winner.call(retractIfFound());
         rescue();
 
@@ -167,7 +167,7 @@ class ResentRowsTest {
         winner.advanceTo(at(61 * 24));
         rescue();
         winner.advanceTo(at(63 * 24));
-        winner.store(verdict(Verdict.Action.VOID));
+        winner.store(verdict(FraudVerdict.Action.VOID));
 
         assertThat(winner.call(retractIfFound()).status(0)).isEqualTo(ItemStatus.ACCEPTED);
     }
@@ -185,11 +185,11 @@ class ResentRowsTest {
         StoreVerdicts undo = retractIfFound();
         loser.store(click(at(0)));
         fork();
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         loser.call(undo);
         winner.advanceTo(at(1));
         winner.call(undo);
-        winner.store(verdict(Verdict.Action.VOID));
+        winner.store(verdict(FraudVerdict.Action.VOID));
 
         assertThat(rescue()).containsExactly(ItemStatus.DUPLICATE, ItemStatus.AMBIGUOUS);
         assertThat(winner.netClicks()).isZero();
@@ -336,7 +336,7 @@ class ResentRowsTest {
         rescue();
 
         winner.advanceTo(at(26));
-        assertThat(winner.store(verdict(Verdict.Action.VOID)))
+        assertThat(winner.store(verdict(FraudVerdict.Action.VOID)))
                 .as("the void after the resend")
                 .containsExactly(ItemStatus.ACCEPTED);
     }
@@ -344,7 +344,7 @@ class ResentRowsTest {
     @Test
     @KnownIssue(failsWith = "the clicks after the void's wait")
     void aResentVoidsWaitEndsWhenItWouldHave() {
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         winner.advanceTo(at(20));
         rescue();
         winner.advanceTo(at(30));
@@ -427,8 +427,8 @@ class ResentRowsTest {
         loser.call(retractIfFound());
         fork();
         loser.advanceTo(at(1));
-        loser.store(verdict(Verdict.Action.VOID));
-        loser.store(verdict(Verdict.Action.RETRACT));
+        loser.store(verdict(FraudVerdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.RETRACT));
         winner.advanceTo(at(2));
 
         rescue();
@@ -449,7 +449,7 @@ class ResentRowsTest {
 
     @Test
     void aVoidThatHadExpiredTakesNoLaterClick() {
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         loser.advanceTo(at(25));
         loser.store(click(at(25)));
         winner.advanceTo(at(30));
@@ -463,7 +463,7 @@ class ResentRowsTest {
     void aVoidTakesNoClickThatHadLeftItsHorizon() {
         loser.store(click(at(0)));
         loser.advanceTo(at(27));
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
         winner.advanceTo(at(28));
 
         assertThat(rescue()).containsExactly(ItemStatus.ACCEPTED, ItemStatus.AMBIGUOUS);
@@ -478,7 +478,7 @@ class ResentRowsTest {
         loser.advanceTo(at(13));
         assertThat(loser.store(click(at(0)))).containsExactly(ItemStatus.DUPLICATE);
         loser.advanceTo(at(27));
-        assertThat(loser.store(verdict(Verdict.Action.VOID))).containsExactly(ItemStatus.ACCEPTED);
+        assertThat(loser.store(verdict(FraudVerdict.Action.VOID))).containsExactly(ItemStatus.ACCEPTED);
         winner.advanceTo(at(32));
         assertThat(winner.netClicks()).isOne();
 
@@ -512,7 +512,7 @@ class ResentRowsTest {
     }
 
     private static StoreVerdicts retractIfFound() {
-        return new StoreVerdicts(List.of(verdict(Verdict.Action.RETRACT)), List.of(0));
+        return new StoreVerdicts(List.of(verdict(FraudVerdict.Action.RETRACT)), List.of(0));
     }
 
     private void loseWhatFollowsAMiss() {
@@ -526,7 +526,7 @@ class ResentRowsTest {
     private void confirmAVoidWithNoTimeInTheLoser() {
         loser.store(click(START_MS));
         fork();
-        loser.store(verdict(Verdict.Action.VOID));
+        loser.store(verdict(FraudVerdict.Action.VOID));
     }
 
     private void rescueOnceTheIdHasAnotherClick() {
@@ -539,8 +539,8 @@ class ResentRowsTest {
         return winner.call(new ChangeReads.ReadChanges("c", START_MS)).changes().size();
     }
 
-    private static Verdict verdict(Verdict.Action action) {
-        return new Verdict("v", "c", action, null, null, "ann");
+    private static FraudVerdict verdict(FraudVerdict.Action action) {
+        return new FraudVerdict("v", "c", action, null, null, "ann");
     }
 
     /** Both histories have what the loser has logged so far. */

@@ -8,8 +8,8 @@ import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -227,8 +227,8 @@ class ResentStoriesTest {
 
     private static void store(LoneShard shard, String id, Step step) {
         Long timeMs = step.eventHour() == null ? null : at(step.eventHour());
-        Verdict.Action action = step.kind() == Kind.VOID ? Verdict.Action.VOID : Verdict.Action.RETRACT;
-        Verdict verdict = new Verdict(step.verdictId(), id, action, null, timeMs, "ann");
+        FraudVerdict.Action action = step.kind() == Kind.VOID ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT;
+        FraudVerdict verdict = new FraudVerdict(step.verdictId(), id, action, null, timeMs, "ann");
         switch (step.kind()) {
             case CLICK -> shard.store(new Attempt(id, 1, 1, timeMs, 5, null));
             case BACKFILL -> shard.store(new Attempt(id, 1, 1, timeMs, 5, null, "old"));

@@ -10,7 +10,7 @@ import clickledger.core.ledger.DeltaRows;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +44,8 @@ class ResumedSearchTest {
         }
         long timeMs = nowMs + random.nextInt(-40, 25) * HOUR_MS;
         Long advertiserId = random.nextBoolean() ? null : 1L;
-        Verdict verdict = new Verdict(
-                "v", "id", Verdict.Action.VOID, null, timeMs, "ann", advertiserId, null, ClickRules.VERSION);
+        FraudVerdict verdict = new FraudVerdict(
+                "v", "id", FraudVerdict.Action.VOID, null, timeMs, "ann", advertiserId, null, ClickRules.VERSION);
         slow.loop().delaySearches(5_000);
 
         int busyRepeats = random.nextInt(20);
@@ -76,7 +76,7 @@ class ResumedSearchTest {
         }
     }
 
-    private CompletableFuture<Stored> ask(Verdict verdict) {
+    private CompletableFuture<Stored> ask(FraudVerdict verdict) {
         CompletableFuture<Stored> answer = slow.send(new StoreVerdicts(List.of(verdict)));
         slow.loop().run(4_000);
         return answer;

@@ -16,7 +16,7 @@ import clickledger.core.fraud.RuleTerms;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.SaveCheckpoint;
@@ -203,10 +203,10 @@ class RuleAfterForkTest {
         winner.store(click);
         create(null);
         // As the rule's outbox would.
-        winner.store(new Verdict(
+        winner.store(new FraudVerdict(
                 "rule-1-" + START_MS,
                 "both",
-                Verdict.Action.VOID,
+                FraudVerdict.Action.VOID,
                 null,
                 START_MS,
                 control.ask(new RuleRequests.GetRule(1)).author()));

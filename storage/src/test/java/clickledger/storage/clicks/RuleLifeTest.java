@@ -21,9 +21,9 @@ import clickledger.core.mending.AfterCheck;
 import clickledger.core.mending.ReviewRules;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
 import clickledger.core.model.RuleVerdictIds;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Checkpoint;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -384,8 +384,16 @@ class RuleLifeTest {
         click(1, START_MS, 3);
         long timeMs = START_MS + MINUTE_MS;
         click(1, timeMs, 1);
-        shard.store(new Verdict(
-                "rule-1-" + timeMs, "c3", Verdict.Action.VOID, null, timeMs, "rule:1", null, null, ClickRules.VERSION));
+        shard.store(new FraudVerdict(
+                "rule-1-" + timeMs,
+                "c3",
+                FraudVerdict.Action.VOID,
+                null,
+                timeMs,
+                "rule:1",
+                null,
+                null,
+                ClickRules.VERSION));
         interception = request -> request instanceof AfterCheck<?> after
                 ? CompletableFuture.completedFuture(shard.call(after.request()))
                 : null;
@@ -434,13 +442,13 @@ class RuleLifeTest {
     @Test
     void butNotWhatASenderHasRetractedToo() {
         Rule rule = ruleWhoseReviewHasWithdrawnTheVoidsOfTwoClicks();
-        shard.store(Samples.retractionOf(rule.verdictId(START_MS), "c0"));
+        shard.store(SampleRows.retractionOf(rule.verdictId(START_MS), "c0"));
 
         shard.store(BACKFILLED);
         control.loop().run(5000);
         assertThat(shard.netClicks()).isOne();
 
-        shard.store(Samples.retractionOf(RuleVerdictIds.of(1, START_MS, rule.salt(), 1), "c1"));
+        shard.store(SampleRows.retractionOf(RuleVerdictIds.of(1, START_MS, rule.salt(), 1), "c1"));
         askForReviews(() -> {});
         control.loop().run(2 * MINUTE_MS);
         assertThat(shard.netClicks()).isEqualTo(2);
@@ -471,10 +479,10 @@ class RuleLifeTest {
         shard.rules = expect -> CompletableFuture.completedFuture(control.ask(expect));
         click(1, START_MS, 2);
         for (String clickId : List.of("c0", "c1")) {
-            shard.store(new Verdict(
+            shard.store(new FraudVerdict(
                     rule.verdictId(START_MS),
                     clickId,
-                    Verdict.Action.VOID,
+                    FraudVerdict.Action.VOID,
                     null,
                     START_MS,
                     rule.author(),
@@ -696,9 +704,9 @@ class RuleLifeTest {
     void aRuleVoidsAClickThoughASenderOnceTookAndRetractedItsVerdictId() {
         click(1, START_MS, 2);
         String id = RuleVerdictIds.of(1, START_MS, null, 0);
-        shard.store(Samples.voidOf(id, "c0", START_MS));
+        shard.store(SampleRows.voidOf(id, "c0", START_MS));
         assertThat(shard.netClicks()).isOne();
-        shard.store(Samples.retractionOf(id, "c0"));
+        shard.store(SampleRows.retractionOf(id, "c0"));
         assertThat(shard.netClicks()).isEqualTo(2);
 
         assertThat(create(of(1)).id()).isOne();
@@ -749,11 +757,14 @@ class RuleLifeTest {
         click(1, START_MS, 3);
         Rule rule = create(of(1));
         String id = rule.verdictId(START_MS);
-        shard.store(Samples.retractionOf(id, "c0"), Samples.retractionOf(id, "c0"), Samples.retractionOf(id, "none"));
+        shard.store(
+                SampleRows.retractionOf(id, "c0"),
+                SampleRows.retractionOf(id, "c0"),
+                SampleRows.retractionOf(id, "none"));
         shard.settle();
         shard.call(new SaveCheckpoint());
         shard.restart();
-        shard.store(Samples.retractionOf(id, "c1"));
+        shard.store(SampleRows.retractionOf(id, "c1"));
         control.ask(new RuleRequests.Retract(1, "ann"));
         control.loop().run(3000);
 
@@ -864,7 +875,7 @@ class RuleLifeTest {
         click(1, START_MS - DAY_MS, 1);
         click(1, START_MS, 2);
         click(1, START_MS + MINUTE_MS, 3);
-        shard.store(Samples.voidOf("v", "c1", null), Samples.voidOf("v", "c3", null));
+        shard.store(SampleRows.voidOf("v", "c1", null), SampleRows.voidOf("v", "c3", null));
         int today = shard.spec().calendar().periodOf(START_MS);
 
         assertThat(preview(between(START_MS - DAY_MS, END_MS)).periods())

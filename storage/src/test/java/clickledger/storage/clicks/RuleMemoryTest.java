@@ -16,7 +16,7 @@ import clickledger.core.fraud.RuleTerms;
 import clickledger.core.io.Wire;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -296,11 +296,11 @@ class RuleMemoryTest {
 
     @Test
     void aSearchOfVerdictsCarriesNoReasons() {
-        shard.store(new Verdict("v", "c", Verdict.Action.VOID, "r".repeat(1024), START_MS, "ann"));
+        shard.store(new FraudVerdict("v", "c", FraudVerdict.Action.VOID, "r".repeat(1024), START_MS, "ann"));
 
         assertThat(shard.call(new Search.SelectVerdicts("ann", 0, 1, 10)).verdicts())
                 .extracting(VerdictRow::verdict)
-                .containsExactly(new Verdict("v", "c", Verdict.Action.VOID, null, START_MS, "ann"));
+                .containsExactly(new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, START_MS, "ann"));
     }
 
     private void bursts(long advertiserId, int bursts, int clicksEach) {

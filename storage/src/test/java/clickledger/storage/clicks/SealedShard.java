@@ -7,8 +7,8 @@ import clickledger.core.mending.AfterCheck;
 import clickledger.core.mending.Judged;
 import clickledger.core.mending.StoreHistories;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
 import clickledger.testkit.ModelDigests;
@@ -45,7 +45,7 @@ final class SealedShard {
 
     ItemStatus store(Object item) {
         rows.add(new Row(item, nowMs));
-        return (item instanceof Attempt attempt ? shard.store(attempt) : shard.store((Verdict) item)).getFirst();
+        return (item instanceof Attempt attempt ? shard.store(attempt) : shard.store((FraudVerdict) item)).getFirst();
     }
 
     void advanceTo(long timeMs) {

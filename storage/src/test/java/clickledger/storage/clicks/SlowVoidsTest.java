@@ -17,8 +17,8 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.testkit.KnownIssue;
 import java.util.ArrayList;
@@ -138,7 +138,7 @@ class SlowVoidsTest {
         history.beforeStep = () -> {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the cold disk doesn't answer");
         };
-        Verdict verdict = voidOf("ann", "v", "old-1", START_MS, 1);
+        FraudVerdict verdict = voidOf("ann", "v", "old-1", START_MS, 1);
         assertThatThrownBy(() -> shard.store(verdict)).hasMessageContaining("the cold disk");
 
         history.beforeStep = () -> {};
@@ -251,7 +251,7 @@ class SlowVoidsTest {
         for (int day = 0; day < 3; day++) {
             repeatId(NOW_MS + day * DAY_MS);
         }
-        IntFunction<Verdict> single = k -> voidOf("ann", "v" + k, "nil", NOW_MS + 2 * DAY_MS - k, 1);
+        IntFunction<FraudVerdict> single = k -> voidOf("ann", "v" + k, "nil", NOW_MS + 2 * DAY_MS - k, 1);
         assertThat(shard.store(single.apply(0))).containsExactly(ACCEPTED);
         long ofOne = history.attemptsRead;
         assertThat(ofOne).isGreaterThan(SEGMENTS * SEGMENT_ROWS);
@@ -272,9 +272,9 @@ class SlowVoidsTest {
             shard.advanceTo(NOW_MS + day * DAY_MS);
             shard.store(attempt("reused", 2, NOW_MS + day * DAY_MS));
         }
-        Verdict ofFirst = voidOf("ann", "first", "reused", NOW_MS + DAY_MS / 2, 1);
-        Verdict ofSecond = voidOf("ann", "second", "reused", NOW_MS + 8 * DAY_MS, 2);
-        Verdict ofNeither = voidOf("ann", "third", "reused", NOW_MS + 8 * DAY_MS, 3);
+        FraudVerdict ofFirst = voidOf("ann", "first", "reused", NOW_MS + DAY_MS / 2, 1);
+        FraudVerdict ofSecond = voidOf("ann", "second", "reused", NOW_MS + 8 * DAY_MS, 2);
+        FraudVerdict ofNeither = voidOf("ann", "third", "reused", NOW_MS + 8 * DAY_MS, 3);
 
         assertThat(shard.store(ofFirst, ofSecond, ofNeither)).containsExactly(ACCEPTED, ACCEPTED, PENDING);
     }
@@ -337,13 +337,22 @@ class SlowVoidsTest {
         return voids(MANY, id -> voidOf(author, verdictId, "old-" + id, START_MS, 1));
     }
 
-    private static StoreVerdicts voids(int count, IntFunction<Verdict> each) {
+    private static StoreVerdicts voids(int count, IntFunction<FraudVerdict> each) {
         return new StoreVerdicts(IntStream.range(0, count).mapToObj(each).toList());
     }
 
-    private static Verdict voidOf(String author, String verdictId, String clickId, long timeMs, long advertiserId) {
-        return new Verdict(
-                verdictId, clickId, Verdict.Action.VOID, null, timeMs, author, advertiserId, null, ClickRules.VERSION);
+    private static FraudVerdict voidOf(
+            String author, String verdictId, String clickId, long timeMs, long advertiserId) {
+        return new FraudVerdict(
+                verdictId,
+                clickId,
+                FraudVerdict.Action.VOID,
+                null,
+                timeMs,
+                author,
+                advertiserId,
+                null,
+                ClickRules.VERSION);
     }
 
     private static Attempt attempt(String clickId, long advertiserId, long timeMs) {

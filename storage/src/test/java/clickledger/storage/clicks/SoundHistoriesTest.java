@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
+import clickledger.core.model.FraudVerdict.Action;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
-import clickledger.core.model.Verdict.Action;
 import clickledger.testkit.BorderTraffic;
 import java.util.List;
 import java.util.Random;
@@ -111,7 +111,7 @@ class SoundHistoriesTest {
         return new Attempt(clickId, 17, adId, sealed.nowMs(), 250_000, null);
     }
 
-    private static Verdict verdict(String verdictId, String clickId, Action action, Long eventTimeMs) {
-        return new Verdict(verdictId, clickId, action, null, eventTimeMs, "analyst");
+    private static FraudVerdict verdict(String verdictId, String clickId, Action action, Long eventTimeMs) {
+        return new FraudVerdict(verdictId, clickId, action, null, eventTimeMs, "analyst");
     }
 }

@@ -2,15 +2,15 @@ package clickledger.storage.clicks;
 
 import static clickledger.core.model.ItemStatus.ACCEPTED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
+import static clickledger.storage.clicks.SampleRows.click;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.clicks.requests.StoreAttempts;
 import clickledger.core.clicks.requests.StoreVerdicts;
 import clickledger.core.model.ClickRules;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.OptionalLong;
@@ -44,8 +44,8 @@ class UncertainTimeTest {
     void aVoidWithNoTimeDoesNotBeginToWaitWhileItsClickMayBeRefused() {
         shard.store(click("known", START_MS));
         shard.clockLagMs = 2 * ClickRules.MAX_AGE_MS;
-        Verdict ofRefused = new Verdict("v", "refused", Verdict.Action.VOID, null, null, "test");
-        Verdict ofKnown = new Verdict("v", "known", Verdict.Action.VOID, null, null, "test");
+        FraudVerdict ofRefused = new FraudVerdict("v", "refused", FraudVerdict.Action.VOID, null, null, "test");
+        FraudVerdict ofKnown = new FraudVerdict("v", "known", FraudVerdict.Action.VOID, null, null, "test");
 
         assertThat(refusalOf(shard.send(new StoreVerdicts(List.of(ofRefused))))).isEqualTo(Refusal.Code.UNAVAILABLE);
         assertThat(shard.call(new StoreVerdicts(List.of(ofKnown))).status(0)).isEqualTo(ACCEPTED);

@@ -13,9 +13,9 @@ import clickledger.core.explain.ReadStory;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClusterSpec;
+import clickledger.core.model.FraudVerdict;
+import clickledger.core.model.FraudVerdict.Action;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
-import clickledger.core.model.Verdict.Action;
 import clickledger.storage.ids.SegmentedIdIndex;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -84,7 +84,7 @@ class UnseenVerdictsTest {
         sealed.advanceTo(secondMs);
         sealed.store(new Attempt("c", 17, 1, secondMs, 250_000, null));
         for (int i = 0; i < 1500; i++) {
-            sealed.store(new Verdict("v", "unknown-" + i, Action.VOID, null, secondMs - i, "analyst"));
+            sealed.store(new FraudVerdict("v", "unknown-" + i, Action.VOID, null, secondMs - i, "analyst"));
             if (i == 700) {
                 missesClicks = true;
                 sealed.store(verdict(Action.VOID, (START_MS + secondMs) / 2));
@@ -123,7 +123,7 @@ class UnseenVerdictsTest {
             sealed.store(new Attempt("c-" + i, 17, 1, START_MS, 250_000, null));
         }
         for (int i = 0; i < voids; i++) {
-            sealed.store(new Verdict("v", "unknown-" + i, Action.VOID, null, START_MS, "analyst"));
+            sealed.store(new FraudVerdict("v", "unknown-" + i, Action.VOID, null, START_MS, "analyst"));
         }
         sealed.advanceTo(START_MS + DAY_MS);
         reads.set(0);
@@ -131,8 +131,8 @@ class UnseenVerdictsTest {
         return reads.get();
     }
 
-    private static Verdict verdict(Action action, Long eventTimeMs) {
-        return new Verdict("v", "c", action, null, eventTimeMs, "analyst");
+    private static FraudVerdict verdict(Action action, Long eventTimeMs) {
+        return new FraudVerdict("v", "c", action, null, eventTimeMs, "analyst");
     }
 
     private IdIndex.Factory wrongAtTimes(IdIndex.Factory real) {

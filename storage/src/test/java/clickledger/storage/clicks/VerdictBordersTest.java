@@ -14,8 +14,8 @@ import static clickledger.core.model.ItemStatus.PENDING;
 import static clickledger.core.model.ItemStatus.RETRACTED;
 import static clickledger.core.model.ItemStatus.TOO_MANY_WAITING;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,8 +24,8 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,8 +64,8 @@ class VerdictBordersTest {
         store(hour(0), 1, hour(0));
         store(hour(30), 2, hour(10));
         moveTo(hour(100));
-        Verdict forSecond =
-                new Verdict("v", "c", Verdict.Action.VOID, null, hour(0), "a", 2L, null, ClickRules.VERSION);
+        FraudVerdict forSecond =
+                new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, hour(0), "a", 2L, null, ClickRules.VERSION);
 
         assertThat(shard.store(forSecond)).containsExactly(ACCEPTED);
         assertVoidsOnly(hour(10));
@@ -141,7 +141,7 @@ class VerdictBordersTest {
     void voidsOfEarlierRequestsCountTowardsTheLimitUntilTheyStopWaiting() {
         shard.store(IntStream.range(0, MAX_WAITING_VOIDS)
                 .mapToObj(i -> voidOf("v" + i, "c", null))
-                .toArray(Verdict[]::new));
+                .toArray(FraudVerdict[]::new));
         moveTo(hour(0) + VOID_WAIT_MS);
         assertThat(shard.store(voidOf("more", "c", null))).containsExactly(TOO_MANY_WAITING);
 
@@ -180,7 +180,7 @@ class VerdictBordersTest {
     void repeatsNeverPushAChangeOutOfTheStory() {
         store(hour(0), 1, hour(0));
         shard.store(
-                IntStream.range(0, 300).mapToObj(_ -> voidOf("v", "c", null)).toArray(Verdict[]::new));
+                IntStream.range(0, 300).mapToObj(_ -> voidOf("v", "c", null)).toArray(FraudVerdict[]::new));
 
         shard.store(retractionOf("v", "c"));
 
@@ -188,7 +188,7 @@ class VerdictBordersTest {
                 .hasSize(101)
                 .last()
                 .extracting(told -> told.verdict().action())
-                .isEqualTo(Verdict.Action.RETRACT);
+                .isEqualTo(FraudVerdict.Action.RETRACT);
     }
 
     /** The retry gets the void's event time, a stamp between the lookup's and the void's, and a later segment. */
@@ -196,7 +196,7 @@ class VerdictBordersTest {
         shard.loop().holdBackground(true);
         CompletableFuture<Stored> voided = shard.send(new StoreVerdicts(List.of(voidOf("v", "c", eventTimeMs))));
         shard.loop().run(10);
-        shard.store(Samples.coldClicks("too old", shard.spec().segmentRows()));
+        shard.store(SampleRows.coldClicks("too old", shard.spec().segmentRows()));
         shard.advanceTo(hour(30) + 1000);
         assertThat(shard.store(new Attempt("c", 2, 1, eventTimeMs, 250_000, null)))
                 .containsExactly(DUPLICATE);

@@ -7,9 +7,9 @@ import static clickledger.core.model.ItemStatus.NO_VOID;
 import static clickledger.core.model.ItemStatus.TOO_MANY_WAITING;
 import static clickledger.core.model.ItemStatus.UNMATCHED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.click;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.click;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -20,8 +20,8 @@ import clickledger.core.explain.Change;
 import clickledger.core.explain.ChangeReads;
 import clickledger.core.io.Header;
 import clickledger.core.ledger.DeltaBatch;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.time.AdvanceClock;
@@ -44,7 +44,7 @@ class VerdictRequestsTest {
     private static final long LATER_MS = START_MS + 30 * HOUR_MS;
     private static final long MIDWAY_MS = (START_MS + LATER_MS) / 2;
 
-    private record Item(Verdict verdict, boolean onlyIfFound) {}
+    private record Item(FraudVerdict verdict, boolean onlyIfFound) {}
 
     @Test
     void aRejectedVoidIsNoneToWithdraw() {

@@ -12,8 +12,8 @@ import static clickledger.core.model.ItemStatus.TOO_MANY_WAITING;
 import static clickledger.core.model.ItemStatus.TOO_OLD;
 import static clickledger.core.model.ItemStatus.UNMATCHED;
 import static clickledger.storage.clicks.LoneShard.START_MS;
-import static clickledger.storage.clicks.Samples.retractionOf;
-import static clickledger.storage.clicks.Samples.voidOf;
+import static clickledger.storage.clicks.SampleRows.retractionOf;
+import static clickledger.storage.clicks.SampleRows.voidOf;
 import static clickledger.testkit.CountingModel.DAY_MS;
 import static clickledger.testkit.CountingModel.HORIZON_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,8 +25,8 @@ import clickledger.core.explain.ClickStory;
 import clickledger.core.explain.ReadStory;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.SaveCheckpoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -144,7 +144,7 @@ class VerdictRulesTest {
     void aRejectedVoidDoesNotExtendTheKey() {
         shard.store(voidOf("v", "c", null));
         storeAt(START_MS + 61 * DAY_MS, attempt(1, START_MS + 61 * DAY_MS));
-        Verdict timed = voidOf("v", "c", START_MS + 61 * DAY_MS);
+        FraudVerdict timed = voidOf("v", "c", START_MS + 61 * DAY_MS);
         moveTo(START_MS + 62 * DAY_MS);
         assertThat(shard.store(timed)).containsExactly(OTHER_TIME);
         moveTo(START_MS + 62 * DAY_MS + 1);
@@ -163,7 +163,7 @@ class VerdictRulesTest {
 
     @Test
     void aRetractedVoidDoesNotReturnWhileItsClickIsInReach() {
-        Verdict early = voidOf("v", "c", START_MS + DAY_MS);
+        FraudVerdict early = voidOf("v", "c", START_MS + DAY_MS);
         shard.store(early, retractionOf("v", "c"));
         storeAt(START_MS + DAY_MS, attempt(1, START_MS + DAY_MS));
         moveTo(START_MS + 61 * DAY_MS);
@@ -175,7 +175,8 @@ class VerdictRulesTest {
     void aRetractionIgnoresItsTimeAndAdvertiser() {
         shard.store(FIRST);
         shard.store(voidOf("v", "c", START_MS));
-        Verdict retraction = new Verdict("v", "c", Verdict.Action.RETRACT, null, 5L, "a", 9L, null, ClickRules.VERSION);
+        FraudVerdict retraction =
+                new FraudVerdict("v", "c", FraudVerdict.Action.RETRACT, null, 5L, "a", 9L, null, ClickRules.VERSION);
         assertThat(shard.store(retraction, retractionOf("v", "c"))).containsExactly(ACCEPTED, DUPLICATE);
         assertThat(shard.netClicks()).isOne();
     }
@@ -183,7 +184,7 @@ class VerdictRulesTest {
     @Test
     void aRetractionThatMustFindItsVoidCancelsNoLaterOne() {
         shard.store(FIRST);
-        List<Verdict> verdicts =
+        List<FraudVerdict> verdicts =
                 List.of(retractionOf("v", "c"), voidOf("v", "c", null), retractionOf("v", "c"), retractionOf("v", "c"));
         assertThat(LoneShard.statuses(shard.call(new StoreVerdicts(verdicts, List.of(0, 2)))))
                 .containsExactly(NO_VOID, ACCEPTED, UNMATCHED, ACCEPTED);
@@ -192,7 +193,8 @@ class VerdictRulesTest {
 
     @Test
     void verdictsOfTheFirstRulesKeepTheirMeaning() {
-        Verdict waits = new Verdict("v", "c", Verdict.Action.VOID, null, START_MS - 9 * DAY_MS, "a", null, null, 1);
+        FraudVerdict waits =
+                new FraudVerdict("v", "c", FraudVerdict.Action.VOID, null, START_MS - 9 * DAY_MS, "a", null, null, 1);
         assertThat(shard.store(waits, voidFor(7, "new", null))).containsOnly(PENDING);
         shard.store(FIRST);
         assertThat(shard.netClicks()).as("it takes any click").isZero();
@@ -202,9 +204,9 @@ class VerdictRulesTest {
 
     @Test
     void onlySoManyVoidsWaitForOneId() {
-        Verdict[] voids = IntStream.rangeClosed(0, ClickRules.MAX_WAITING_VOIDS)
+        FraudVerdict[] voids = IntStream.rangeClosed(0, ClickRules.MAX_WAITING_VOIDS)
                 .mapToObj(i -> voidFor(2, "v" + i, null))
-                .toArray(Verdict[]::new);
+                .toArray(FraudVerdict[]::new);
         assertThat(shard.store(voids)).containsOnlyOnce(TOO_MANY_WAITING).endsWith(PENDING, TOO_MANY_WAITING);
         shard.store(FIRST);
         assertThat(shard.store(voids[0], voidOf("real", "c", null))).containsExactly(UNMATCHED, ACCEPTED);
@@ -212,10 +214,11 @@ class VerdictRulesTest {
 
     @Test
     void repeatsWithLongReasonsTakeLittleRoom() {
-        shard.store(Samples.coldClicks("c", 20));
-        Verdict[] voids = IntStream.range(0, 20)
-                .mapToObj(i -> new Verdict("v", "c" + i, Verdict.Action.VOID, "x".repeat(1024), null, "analyst"))
-                .toArray(Verdict[]::new);
+        shard.store(SampleRows.coldClicks("c", 20));
+        FraudVerdict[] voids = IntStream.range(0, 20)
+                .mapToObj(i ->
+                        new FraudVerdict("v", "c" + i, FraudVerdict.Action.VOID, "x".repeat(1024), null, "analyst"))
+                .toArray(FraudVerdict[]::new);
         for (int round = 0; round < 300; round++) {
             shard.store(voids);
         }
@@ -225,9 +228,9 @@ class VerdictRulesTest {
     @Test
     void aFurtherVoidOnOneClickWritesNoMoreThanTheFirstDid() {
         shard.store(FIRST);
-        Verdict[] voids = IntStream.range(0, 3000)
+        FraudVerdict[] voids = IntStream.range(0, 3000)
                 .mapToObj(i -> voidOf("v" + i, "c", null))
-                .toArray(Verdict[]::new);
+                .toArray(FraudVerdict[]::new);
         shard.store(voids);
         largestHistoriesFile();
         List<String> before = shard.files().list();
@@ -304,8 +307,16 @@ class VerdictRulesTest {
         return new Attempt("c", advertiserId, 1, eventTimeMs, 250_000, null);
     }
 
-    private static Verdict voidFor(long advertiserId, String verdictId, Long eventTimeMs) {
-        return new Verdict(
-                verdictId, "c", Verdict.Action.VOID, null, eventTimeMs, "a", advertiserId, null, ClickRules.VERSION);
+    private static FraudVerdict voidFor(long advertiserId, String verdictId, Long eventTimeMs) {
+        return new FraudVerdict(
+                verdictId,
+                "c",
+                FraudVerdict.Action.VOID,
+                null,
+                eventTimeMs,
+                "a",
+                advertiserId,
+                null,
+                ClickRules.VERSION);
     }
 }

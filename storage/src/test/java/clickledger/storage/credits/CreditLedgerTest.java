@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.control.ControlReplica;
 import clickledger.core.control.ControlSnapshot;
-import clickledger.core.credits.Credit;
 import clickledger.core.credits.CreditEntry;
 import clickledger.core.credits.CreditKeeper;
 import clickledger.core.credits.CreditRequests;
 import clickledger.core.credits.CreditRequests.Entries;
 import clickledger.core.credits.CreditRequests.ListEntries;
 import clickledger.core.credits.CreditRequests.Store;
+import clickledger.core.credits.GivenCredit;
 import clickledger.core.io.FileRef;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
@@ -79,11 +79,11 @@ class CreditLedgerTest {
     void answersAndListsFollowTheModelThroughRestarts(long seed) {
         Random random = new Random(seed);
         CreditModel model = new CreditModel(SPEC.calendar());
-        List<Credit> sent = new ArrayList<>();
+        List<GivenCredit> sent = new ArrayList<>();
         for (int step = 0; step < 60; step++) {
             long nextCutMs = SPEC.calendar().cutMs(SPEC.calendar().firstUncutPeriod(nowMs));
             nowMs = random.nextInt(5) == 0 ? nextCutMs - random.nextInt(2) : nowMs + random.nextInt(2);
-            List<Credit> batch = Stream.generate(() -> draw(random, sent))
+            List<GivenCredit> batch = Stream.generate(() -> draw(random, sent))
                     .limit(random.nextInt(random.nextBoolean() ? 4 : 1200))
                     .toList();
             String author = "author-" + random.nextInt(2);
@@ -251,7 +251,7 @@ class CreditLedgerTest {
                 return super.propose(entry);
             }
         };
-        for (List<Credit> credits : List.of(plain(FIVE_VOLUMES, 2 * FIVE_VOLUMES), plain(5, 6))) {
+        for (List<GivenCredit> credits : List.of(plain(FIVE_VOLUMES, 2 * FIVE_VOLUMES), plain(5, 6))) {
             var _ = wrong.send(Store.of("author", credits, false));
             wrong.loop().run(0);
         }
@@ -276,9 +276,10 @@ class CreditLedgerTest {
         }
     }
 
-    private static List<Credit> plain(int from, int end) {
+    private static List<GivenCredit> plain(int from, int end) {
         return IntStream.range(from, end)
-                .mapToObj(i -> new Credit("c" + i, 2 + i % 1000, 100, Credit.Kind.GOODWILL, "why", null, null, null))
+                .mapToObj(i ->
+                        new GivenCredit("c" + i, 2 + i % 1000, 100, GivenCredit.Kind.GOODWILL, "why", null, null, null))
                 .toList();
     }
 
@@ -287,15 +288,15 @@ class CreditLedgerTest {
                 .get(random.nextInt(7));
     }
 
-    private Credit draw(Random random, List<Credit> sent) {
+    private GivenCredit draw(Random random, List<GivenCredit> sent) {
         sent.add(
                 !sent.isEmpty() && random.nextInt(5) == 0
                         ? sent.get(random.nextBoolean() ? sent.size() - 1 : random.nextInt(sent.size()))
-                        : new Credit(
+                        : new GivenCredit(
                                 "id-" + random.nextInt(30_000),
                                 advertiserOf(random),
-                                random.nextLong(-Credit.MAX_AMOUNT_MICROS, Credit.MAX_AMOUNT_MICROS),
-                                List.of(Credit.Kind.values()).get(random.nextInt(4)),
+                                random.nextLong(-GivenCredit.MAX_AMOUNT_MICROS, GivenCredit.MAX_AMOUNT_MICROS),
+                                List.of(GivenCredit.Kind.values()).get(random.nextInt(4)),
                                 "ü😀,\n".repeat(1 + random.nextInt(200)),
                                 random.nextBoolean() ? null : "sorry",
                                 random.nextBoolean() ? null : random.nextLong(1, Long.MAX_VALUE),
@@ -303,7 +304,7 @@ class CreditLedgerTest {
         return sent.getLast();
     }
 
-    private List<Answer> store(List<Credit> credits) {
+    private List<Answer> store(List<GivenCredit> credits) {
         return CreditModel.answersOf(ask(Store.of("author", credits, false)), credits.size());
     }
 

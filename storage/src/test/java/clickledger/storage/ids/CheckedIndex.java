@@ -21,7 +21,7 @@ import clickledger.core.io.MemoryFileStore;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -137,7 +137,7 @@ final class CheckedIndex implements AutoCloseable {
         return decisions;
     }
 
-    void append(Verdict verdict) {
+    void append(FraudVerdict verdict) {
         log.add(new VerdictRow(nextPosition(), nowMs, verdict));
         index.appendVerdict(verdict, nowMs);
     }

@@ -11,7 +11,7 @@ import clickledger.core.io.DamagedFileException;
 import clickledger.core.ledger.store.Row;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +44,7 @@ final class ModelArchive implements ArchivedRows {
             }
 
             @Override
-            public void verdict(long position, long stampMs, Verdict verdict) {
+            public void verdict(long position, long stampMs, FraudVerdict verdict) {
                 content.verdicts().add(new VerdictRow(position, stampMs, verdict));
                 rows.add(content.verdicts().getLast());
             }

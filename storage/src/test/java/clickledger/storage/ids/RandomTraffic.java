@@ -2,7 +2,7 @@ package clickledger.storage.ids;
 
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,12 +35,12 @@ final class RandomTraffic {
         return sent.get(sent.size() - 1 - random.nextInt(reach));
     }
 
-    Verdict verdict() {
+    FraudVerdict verdict() {
         Attempt target = earlier();
-        return new Verdict(
+        return new FraudVerdict(
                 "v-" + random.nextInt(),
                 target.clickId(),
-                random.nextBoolean() ? Verdict.Action.VOID : Verdict.Action.RETRACT,
+                random.nextBoolean() ? FraudVerdict.Action.VOID : FraudVerdict.Action.RETRACT,
                 random.nextBoolean() ? null : "färm".repeat(random.nextInt(40)),
                 random.nextBoolean() ? null : target.eventTimeMs(),
                 "admin");

@@ -16,7 +16,7 @@ import clickledger.core.io.FileRef;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -368,7 +368,7 @@ class SegmentedIdIndexTest {
         checked.append(traffic.batch(1000, checked.nowMs));
         checked.advance(1000);
         checked.append(traffic.batch(300, checked.nowMs));
-        checked.append(new Verdict("v1", "c1", Verdict.Action.VOID, "farm", 5L, "admin"));
+        checked.append(new FraudVerdict("v1", "c1", FraudVerdict.Action.VOID, "farm", 5L, "admin"));
         assertEquals(
                 List.of(1481844787, 1564336593),
                 checked.checkpoint().files().stream().map(FileRef::crc32c).toList());

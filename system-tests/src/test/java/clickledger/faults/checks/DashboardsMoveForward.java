@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import clickledger.faults.checks.Recount.Change;
-import clickledger.faults.history.Entry;
-import clickledger.faults.history.Event.CountsRead;
-import clickledger.faults.history.Event.Shown;
-import clickledger.faults.history.Event.StatusRead;
+import clickledger.faults.history.AdWindow;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.Window;
+import clickledger.faults.history.HistoryEvent.CountsRead;
+import clickledger.faults.history.HistoryEvent.Shown;
+import clickledger.faults.history.HistoryEvent.StatusRead;
+import clickledger.faults.history.SeenEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Promise 4: revisions only move forward and carry a watermark. Freshness may lag; a duplicate never shows. */
-record DashboardsMoveForward(Evidence evidence, Findings findings) {
+record DashboardsMoveForward(Evidence evidence, BrokenRules findings) {
     private record Ad(long advertiser, long ad) {
-        static Ad of(Window window) {
+        static Ad of(AdWindow window) {
             return new Ad(window.advertiser(), window.ad());
         }
 
@@ -28,7 +28,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
         }
     }
 
-    private record Revision(Window window, long number) {}
+    private record Revision(AdWindow window, long number) {}
 
     /** The sorted times at which a window's changes were stamped, and at which they first left a client. */
     private record Timeline(long[] clicksMs, long[] voidsMs, long[] clicksSentNs, long[] reinstatementsSentNs) {
@@ -40,7 +40,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
         checkWatermarksRise(reads);
         checkRevisionsRise(reads);
         checkFiguresAreEntries(reads);
-        Map<Ad, Map<Window, Timeline>> timelines = timelines();
+        Map<Ad, Map<AdWindow, Timeline>> timelines = timelines();
         reads.forEach(read -> checkBounds(read, timelines.getOrDefault(Ad.of(read), Map.of())));
     }
 
@@ -50,7 +50,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
                 reads,
                 read -> highestMs.merge(read.advertiser(), read.watermarkMs(), Math::max),
                 read -> findings.require(
-                        Rule.WATERMARK_NEVER_GOES_BACK,
+                        CheckedRule.WATERMARK_NEVER_GOES_BACK,
                         read.watermarkMs() >= highestMs.getOrDefault(read.advertiser(), 0L),
                         read.span(),
                         read.watermarkMs(),
@@ -61,7 +61,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
                 evidence.all(StatusRead.class),
                 read -> ofClusterMs.accumulateAndGet(read.watermarkMs(), Math::max),
                 read -> findings.require(
-                        Rule.WATERMARK_NEVER_GOES_BACK,
+                        CheckedRule.WATERMARK_NEVER_GOES_BACK,
                         read.watermarkMs() >= ofClusterMs.get(),
                         read,
                         "after",
@@ -69,17 +69,17 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
     }
 
     private void checkRevisionsRise(List<CountsRead> reads) {
-        Map<Ad, Map<Window, Shown>> newest = new HashMap<>();
+        Map<Ad, Map<AdWindow, Shown>> newest = new HashMap<>();
         Evidence.inRealTime(
                 reads,
                 read -> read.windows()
                         .forEach(shown -> newest.computeIfAbsent(Ad.of(read), _ -> new HashMap<>())
                                 .merge(shown.window(), shown, (known, next) -> follows(next, known) ? next : known)),
                 read -> {
-                    Map<Window, Shown> now = byWindow(read);
+                    Map<AdWindow, Shown> now = byWindow(read);
                     newest.getOrDefault(Ad.of(read), Map.of())
                             .forEach((window, before) -> findings.require(
-                                    Rule.REVISION_NEVER_GOES_BACK,
+                                    CheckedRule.REVISION_NEVER_GOES_BACK,
                                     now.containsKey(window) && follows(now.get(window), before),
                                     read.span(),
                                     now.get(window),
@@ -95,21 +95,22 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
 
     private void checkFiguresAreEntries(List<CountsRead> reads) {
         Map<Revision, Figures> ledger = evidence.finalEntries().stream()
-                .collect(toMap(entry -> new Revision(entry.window(), entry.revision()), Entry::total, (one, _) -> one));
+                .collect(toMap(
+                        entry -> new Revision(entry.window(), entry.revision()), SeenEntry::total, (one, _) -> one));
         reads.stream()
-                .filter(read -> read.ad() != Window.ALL_ADS)
+                .filter(read -> read.ad() != AdWindow.ALL_ADS)
                 .flatMap(read -> read.windows().stream())
                 .distinct()
                 .forEach(shown -> {
                     Figures entered = ledger.get(new Revision(shown.window(), shown.revision()));
                     findings.require(
-                            Rule.FIGURE_IS_IN_THE_LEDGER, shown.figures().equals(entered), shown, entered);
+                            CheckedRule.FIGURE_IS_IN_THE_LEDGER, shown.figures().equals(entered), shown, entered);
                 });
     }
 
     /** A figure holds all that was stamped before its watermark, and no click that had not left its client. */
-    private void checkBounds(CountsRead read, Map<Window, Timeline> timelines) {
-        Map<Window, Shown> shown = byWindow(read);
+    private void checkBounds(CountsRead read, Map<AdWindow, Timeline> timelines) {
+        Map<AdWindow, Shown> shown = byWindow(read);
         long endedNs = read.span().endedNs();
         timelines.forEach((window, timeline) -> {
             Figures figures = shown.containsKey(window) ? shown.get(window).figures() : Figures.ZERO;
@@ -117,7 +118,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
             int leastVoided =
                     before(timeline.voidsMs(), read.watermarkMs()) - before(timeline.reinstatementsSentNs(), endedNs);
             findings.require(
-                    Rule.WATERMARK_IS_TRUE,
+                    CheckedRule.WATERMARK_IS_TRUE,
                     figures.gross() >= leastGross && figures.voided() >= leastVoided,
                     read.span(),
                     read.watermarkMs(),
@@ -129,16 +130,17 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
         });
         shown.forEach((window, seen) -> {
             int most = before(timelines.getOrDefault(window, Timeline.EMPTY).clicksSentNs(), endedNs);
-            findings.require(Rule.DUPLICATE_NEVER_SHOWS, seen.figures().gross() <= most, read.span(), seen, "of", most);
+            findings.require(
+                    CheckedRule.DUPLICATE_NEVER_SHOWS, seen.figures().gross() <= most, read.span(), seen, "of", most);
         });
     }
 
-    private Map<Ad, Map<Window, Timeline>> timelines() {
-        Map<Window, List<Change>> changes = new HashMap<>(evidence.changes().collect(groupingBy(Change::window)));
+    private Map<Ad, Map<AdWindow, Timeline>> timelines() {
+        Map<AdWindow, List<Change>> changes = new HashMap<>(evidence.changes().collect(groupingBy(Change::window)));
         evidence.changes()
                 .forEach(change -> changes.computeIfAbsent(change.window().overAllAds(), _ -> new ArrayList<>())
                         .add(change));
-        Map<Ad, Map<Window, Timeline>> timelines = new HashMap<>();
+        Map<Ad, Map<AdWindow, Timeline>> timelines = new HashMap<>();
         changes.forEach((window, all) -> {
             List<Change> clicks = all.stream().filter(Change::isClick).toList();
             List<Change> voids =
@@ -171,7 +173,7 @@ record DashboardsMoveForward(Evidence evidence, Findings findings) {
                 .toArray();
     }
 
-    private static Map<Window, Shown> byWindow(CountsRead read) {
+    private static Map<AdWindow, Shown> byWindow(CountsRead read) {
         return read.windows().stream().collect(toMap(Shown::window, shown -> shown));
     }
 

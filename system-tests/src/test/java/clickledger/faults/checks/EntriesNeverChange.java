@@ -1,10 +1,10 @@
 package clickledger.faults.checks;
 
 import clickledger.faults.checks.Recount.Change;
-import clickledger.faults.history.Entry;
-import clickledger.faults.history.Event.LedgerRead;
+import clickledger.faults.history.AdWindow;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.Window;
+import clickledger.faults.history.HistoryEvent.LedgerRead;
+import clickledger.faults.history.SeenEntry;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,20 +13,20 @@ import java.util.Map;
 import java.util.Set;
 
 /** Promise 3: entries never change, a correction is a new entry, and retried writes create no duplicates. */
-record EntriesNeverChange(Evidence evidence, Findings findings) {
+record EntriesNeverChange(Evidence evidence, BrokenRules findings) {
     private record Ad(long advertiser, long ad) {}
 
-    private record Bucket(Window window, LocalDate billingPeriod, String reason) {}
+    private record Bucket(AdWindow window, LocalDate billingPeriod, String reason) {}
 
     void check() {
         List<LedgerRead> reads = evidence.all(LedgerRead.class);
-        Map<Object, Entry> firstSeen = new HashMap<>();
+        Map<Object, SeenEntry> firstSeen = new HashMap<>();
         for (LedgerRead read : reads) {
             checkSequence(read);
-            for (Entry entry : read.entries()) {
+            for (SeenEntry entry : read.entries()) {
                 for (Object name : List.of(entry.id(), List.of(entry.window(), entry.revision()))) {
-                    Entry first = firstSeen.computeIfAbsent(name, _ -> entry);
-                    findings.require(Rule.ENTRY_NEVER_CHANGES, first.equals(entry), first, entry, read.span());
+                    SeenEntry first = firstSeen.computeIfAbsent(name, _ -> entry);
+                    findings.require(CheckedRule.ENTRY_NEVER_CHANGES, first.equals(entry), first, entry, read.span());
                 }
             }
         }
@@ -35,18 +35,18 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
     }
 
     private void checkSequence(LedgerRead read) {
-        Map<Window, Entry> newest = new HashMap<>();
-        for (Entry entry : read.entries()) {
-            Entry before = newest.put(entry.window(), entry);
+        Map<AdWindow, SeenEntry> newest = new HashMap<>();
+        for (SeenEntry entry : read.entries()) {
+            SeenEntry before = newest.put(entry.window(), entry);
             findings.require(
-                    Rule.REVISIONS_ARE_GAPLESS,
+                    CheckedRule.REVISIONS_ARE_GAPLESS,
                     entry.revision() == (before == null ? 1 : before.revision() + 1),
                     before,
                     entry,
                     read.span());
             Figures total = (before == null ? Figures.ZERO : before.total()).plus(entry.delta());
             findings.require(
-                    Rule.TOTALS_FOLLOW_DELTAS,
+                    CheckedRule.TOTALS_FOLLOW_DELTAS,
                     entry.total().equals(total)
                             && total.clicks() >= 0
                             && total.voided() >= 0
@@ -62,23 +62,23 @@ record EntriesNeverChange(Evidence evidence, Findings findings) {
         Evidence.inRealTime(
                 reads,
                 read -> seen.computeIfAbsent(new Ad(read.advertiser(), read.ad()), _ -> new HashSet<>())
-                        .addAll(read.entries().stream().map(Entry::id).toList()),
+                        .addAll(read.entries().stream().map(SeenEntry::id).toList()),
                 read -> {
                     Set<String> missing =
                             new HashSet<>(seen.getOrDefault(new Ad(read.advertiser(), read.ad()), Set.of()));
                     read.entries().forEach(entry -> missing.remove(entry.id()));
-                    findings.require(Rule.ENTRY_NEVER_VANISHES, missing.isEmpty(), missing, read.span());
+                    findings.require(CheckedRule.ENTRY_NEVER_VANISHES, missing.isEmpty(), missing, read.span());
                 });
     }
 
     private void checkAgainstRecount() {
         Evidence.requireEqual(
                 findings,
-                Rule.ENTRIES_EQUAL_RECOUNT,
+                CheckedRule.ENTRIES_EQUAL_RECOUNT,
                 Evidence.sum(
                         evidence.finalEntries().stream(),
                         entry -> new Bucket(entry.window(), entry.billingPeriod(), entry.reason()),
-                        Entry::delta),
+                        SeenEntry::delta),
                 Evidence.sum(
                         evidence.changes(),
                         change -> new Bucket(change.window(), change.billingPeriod(), change.reason()),

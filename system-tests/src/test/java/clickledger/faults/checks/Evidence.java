@@ -4,16 +4,16 @@ import static java.util.stream.Collectors.groupingBy;
 
 import clickledger.faults.checks.Recount.Change;
 import clickledger.faults.history.Aftermath;
-import clickledger.faults.history.Entry;
-import clickledger.faults.history.Event;
-import clickledger.faults.history.Event.Call;
-import clickledger.faults.history.Event.LedgerRead;
-import clickledger.faults.history.Event.Write;
+import clickledger.faults.history.ClientHistory;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.History;
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Outcome;
-import clickledger.faults.history.Row;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.HistoryEvent.Call;
+import clickledger.faults.history.HistoryEvent.LedgerRead;
+import clickledger.faults.history.HistoryEvent.Write;
+import clickledger.faults.history.SeenEntry;
+import clickledger.faults.history.SeenOutcome;
+import clickledger.faults.history.SeenRow;
+import clickledger.faults.history.SentItem;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +26,11 @@ import java.util.stream.Stream;
 final class Evidence {
     /** One item of one request. */
     record Delivery(Write write, int index) {
-        Item item() {
+        SentItem item() {
             return write.items().get(index);
         }
 
-        Outcome outcome() {
+        SeenOutcome outcome() {
             return write.outcomes().get(index);
         }
 
@@ -48,15 +48,15 @@ final class Evidence {
     final Aftermath aftermath;
     final Recount recount;
 
-    private final History history;
+    private final ClientHistory history;
     private final Map<String, Delivery> deliveries = new HashMap<>();
-    private final Map<String, List<Row>> rowsByTag;
+    private final Map<String, List<SeenRow>> rowsByTag;
 
-    Evidence(History history, Aftermath aftermath) {
+    Evidence(ClientHistory history, Aftermath aftermath) {
         this.history = history;
         this.aftermath = aftermath;
         this.recount = new Recount(history.billing(), aftermath.rows());
-        this.rowsByTag = aftermath.rows().stream().collect(groupingBy(Row::tag));
+        this.rowsByTag = aftermath.rows().stream().collect(groupingBy(SeenRow::tag));
         for (Write write : history.all(Write.class)) {
             for (int index = 0; index < write.items().size(); index++) {
                 deliveries.put(Write.tag(write.number(), index), new Delivery(write, index));
@@ -64,7 +64,7 @@ final class Evidence {
         }
     }
 
-    <T extends Event> List<T> all(Class<T> kind) {
+    <T extends HistoryEvent> List<T> all(Class<T> kind) {
         return history.all(kind);
     }
 
@@ -75,7 +75,7 @@ final class Evidence {
                 .toList();
     }
 
-    List<Entry> finalEntries() {
+    List<SeenEntry> finalEntries() {
         return settled(LedgerRead.class).stream()
                 .flatMap(read -> read.entries().stream())
                 .distinct()
@@ -87,12 +87,12 @@ final class Evidence {
     }
 
     /** Null if no client sent it. */
-    Delivery deliveryOf(Row row) {
+    Delivery deliveryOf(SeenRow row) {
         return deliveries.get(row.tag());
     }
 
     /** There may be several, because a node may repeat a request to a new leader. */
-    List<Row> rowsOf(Delivery delivery) {
+    List<SeenRow> rowsOf(Delivery delivery) {
         return rowsByTag.getOrDefault(delivery.tag(), List.of());
     }
 
@@ -125,7 +125,8 @@ final class Evidence {
     }
 
     /** Requires two tables to be equal, and names each key at which they are not. */
-    static <K> void requireEqual(Findings findings, Rule rule, Map<K, Figures> found, Map<K, Figures> recounted) {
+    static <K> void requireEqual(
+            BrokenRules findings, CheckedRule rule, Map<K, Figures> found, Map<K, Figures> recounted) {
         Stream.concat(found.keySet().stream(), recounted.keySet().stream())
                 .distinct()
                 .forEach(key -> {

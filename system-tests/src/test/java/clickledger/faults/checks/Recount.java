@@ -1,11 +1,11 @@
 package clickledger.faults.checks;
 
-import clickledger.faults.history.Billing;
+import clickledger.faults.history.AdWindow;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.Item.Click;
-import clickledger.faults.history.Item.Verdict;
-import clickledger.faults.history.Row;
-import clickledger.faults.history.Window;
+import clickledger.faults.history.ModelCalendar;
+import clickledger.faults.history.SeenRow;
+import clickledger.faults.history.SentItem.Click;
+import clickledger.faults.history.SentItem.Verdict;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ final class Recount {
     private static final long HORIZON_MS = DAY_MS + LEAD_MS;
 
     /** A click, its turning void, or its reinstatement; {@code cause} is the row that brought it about. */
-    record Change(Window window, Figures delta, LocalDate servicePeriod, LocalDate billingPeriod, Row cause) {
+    record Change(AdWindow window, Figures delta, LocalDate servicePeriod, LocalDate billingPeriod, SeenRow cause) {
         boolean isClick() {
             return delta.gross() == 1;
         }
@@ -39,20 +39,20 @@ final class Recount {
         }
     }
 
-    private final Billing billing;
+    private final ModelCalendar billing;
     private final List<Change> changes = new ArrayList<>();
     private final Map<LocalDate, Long> conflicts = new HashMap<>();
-    private final Set<Row> rejectedVoids = new HashSet<>();
+    private final Set<SeenRow> rejectedVoids = new HashSet<>();
 
     /** Rows come in log order. Grouping them over all shards makes an id that was routed twice count once here. */
-    Recount(Billing billing, List<Row> rows) {
+    Recount(ModelCalendar billing, List<SeenRow> rows) {
         this.billing = billing;
-        Map<String, List<Row>> byId = new LinkedHashMap<>();
+        Map<String, List<SeenRow>> byId = new LinkedHashMap<>();
         rows.forEach(row -> byId.computeIfAbsent(row.item().clickId(), _ -> new ArrayList<>())
                 .add(row));
-        for (List<Row> ofId : byId.values()) {
+        for (List<SeenRow> ofId : byId.values()) {
             Story story = new Story();
-            for (Row row : ofId) {
+            for (SeenRow row : ofId) {
                 switch (row.item()) {
                     case Click attempt -> story.add(attempt, row);
                     case Verdict verdict -> story.add(verdict, row);
@@ -74,7 +74,7 @@ final class Recount {
     }
 
     /** Whether the rules refuse this stored click or verdict. */
-    boolean rejects(Row row) {
+    boolean rejects(SeenRow row) {
         return row.item() instanceof Click attempt ? !isValid(attempt, row.stampMs()) : rejectedVoids.contains(row);
     }
 
@@ -93,7 +93,7 @@ final class Recount {
         private final Map<String, Click> standingVoids = new HashMap<>();
         private long lastValidMs;
 
-        void add(Click attempt, Row row) {
+        void add(Click attempt, SeenRow row) {
             if (!isValid(attempt, row.stampMs())) {
                 return;
             }
@@ -121,7 +121,7 @@ final class Recount {
             }
         }
 
-        void add(Verdict verdict, Row row) {
+        void add(Verdict verdict, SeenRow row) {
             String verdictId = verdict.verdictId();
             if (verdict.retracts()) {
                 retracted.add(verdictId);
@@ -141,7 +141,7 @@ final class Recount {
             }
         }
 
-        private void addNewVoid(Verdict verdict, Row row) {
+        private void addNewVoid(Verdict verdict, SeenRow row) {
             List<Click> named = namedBy(verdict, row);
             if (named.size() > 1) {
                 rejectedVoids.add(row);
@@ -156,7 +156,7 @@ final class Recount {
         }
 
         /** More than one is a tie. */
-        private List<Click> namedBy(Verdict verdict, Row row) {
+        private List<Click> namedBy(Verdict verdict, SeenRow row) {
             if (verdict.eventMs() == null) {
                 return inHorizon(row) && mayName(verdict, clicks.getLast()) ? List.of(clicks.getLast()) : List.of();
             }
@@ -184,20 +184,20 @@ final class Recount {
             return verdict.advertiser() == null || verdict.advertiser() == click.advertiser();
         }
 
-        private boolean inHorizon(Row row) {
+        private boolean inHorizon(SeenRow row) {
             return !clicks.isEmpty() && row.stampMs() - lastValidMs <= HORIZON_MS;
         }
 
-        private void place(String verdictId, Click click, Row cause) {
+        private void place(String verdictId, Click click, SeenRow cause) {
             if (!standingVoids.containsValue(click)) {
                 change(click, new Figures(-1, 1, -click.costMicros()), cause);
             }
             standingVoids.put(verdictId, click);
         }
 
-        private void change(Click click, Figures delta, Row cause) {
+        private void change(Click click, Figures delta, SeenRow cause) {
             changes.add(new Change(
-                    Window.of(click),
+                    AdWindow.of(click),
                     delta,
                     billing.period(click.eventMs()),
                     billing.billingPeriod(click.eventMs(), cause.stampMs()),

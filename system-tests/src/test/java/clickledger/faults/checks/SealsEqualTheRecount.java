@@ -2,12 +2,12 @@ package clickledger.faults.checks;
 
 import clickledger.faults.checks.Recount.Change;
 import clickledger.faults.history.Aftermath.Statement;
-import clickledger.faults.history.Event.Invoice;
-import clickledger.faults.history.Event.InvoiceRead;
-import clickledger.faults.history.Event.Line;
-import clickledger.faults.history.Event.PeriodRead;
-import clickledger.faults.history.Event.Seal;
 import clickledger.faults.history.Figures;
+import clickledger.faults.history.HistoryEvent.Invoice;
+import clickledger.faults.history.HistoryEvent.InvoiceRead;
+import clickledger.faults.history.HistoryEvent.Line;
+import clickledger.faults.history.HistoryEvent.PeriodRead;
+import clickledger.faults.history.HistoryEvent.Seal;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Promise 2: a sealed total equals an independent recount of valid, deduplicated clicks from the raw archive. */
-record SealsEqualTheRecount(Evidence evidence, Findings findings) {
+record SealsEqualTheRecount(Evidence evidence, BrokenRules findings) {
     private record Account(long advertiser, LocalDate period) {}
 
     void check() {
@@ -33,14 +33,14 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
         Map<LocalDate, Seal> seals = new HashMap<>();
         reads.stream().filter(read -> read.seal() != null).forEach(read -> {
             Seal first = seals.computeIfAbsent(read.period(), _ -> read.seal());
-            findings.require(Rule.SEAL_NEVER_CHANGES, first.equals(read.seal()), first, read);
+            findings.require(CheckedRule.SEAL_NEVER_CHANGES, first.equals(read.seal()), first, read);
         });
         Map<LocalDate, PeriodRead> seenSealed = new HashMap<>();
         Evidence.inRealTime(
                 reads,
                 read -> seenSealed.computeIfAbsent(read.period(), _ -> read.seal() == null ? null : read),
                 read -> findings.require(
-                        Rule.SEAL_NEVER_CHANGES,
+                        CheckedRule.SEAL_NEVER_CHANGES,
                         read.seal() != null || !seenSealed.containsKey(read.period()),
                         seenSealed.get(read.period()),
                         read));
@@ -52,7 +52,10 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
         recounted
                 .keySet()
                 .forEach(period -> findings.require(
-                        Rule.SEAL_EQUALS_RECOUNT, seals.containsKey(period), period, "holds clicks and has no seal"));
+                        CheckedRule.SEAL_EQUALS_RECOUNT,
+                        seals.containsKey(period),
+                        period,
+                        "holds clicks and has no seal"));
         String previousHash = "0".repeat(64);
         long nextNumber = 1;
         for (Statement statement : evidence.aftermath.statements()) {
@@ -61,7 +64,7 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
             Figures expected = recounted.getOrDefault(period, Figures.ZERO).plus(statement.others());
             long conflicts = evidence.recount.conflicts(period);
             findings.require(
-                    Rule.SEAL_EQUALS_RECOUNT,
+                    CheckedRule.SEAL_EQUALS_RECOUNT,
                     seal.clicks() == expected.clicks()
                             && seal.costMicros() == expected.costMicros()
                             && seal.conflicts() == conflicts,
@@ -71,14 +74,14 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
                     expected,
                     conflicts);
             findings.require(
-                    Rule.INVOICE_EQUALS_RECOUNT,
+                    CheckedRule.INVOICE_EQUALS_RECOUNT,
                     statement.invoiced().equals(expected),
                     period,
                     statement.invoiced(),
                     "recounted",
                     expected);
             findings.require(
-                    Rule.HASHES_HOLD,
+                    CheckedRule.HASHES_HOLD,
                     seal.hash().equals(statement.sealSha256())
                             && seal.previousHash().equals(previousHash)
                             && statement.wrongFiles().isEmpty(),
@@ -89,7 +92,8 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
                     statement.wrongFiles());
             previousHash = seal.hash();
             for (long number : statement.invoiceNumbers()) {
-                findings.require(Rule.INVOICES_ARE_GAPLESS, number == nextNumber, period, number, "not", nextNumber);
+                findings.require(
+                        CheckedRule.INVOICES_ARE_GAPLESS, number == nextNumber, period, number, "not", nextNumber);
                 nextNumber = number + 1;
             }
         }
@@ -98,7 +102,7 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
     private void checkInvoice(Account account, List<InvoiceRead> reads) {
         Invoice invoice = reads.getFirst().invoice();
         for (InvoiceRead read : reads) {
-            findings.require(Rule.INVOICE_NEVER_CHANGES, Objects.equals(invoice, read.invoice()), invoice, read);
+            findings.require(CheckedRule.INVOICE_NEVER_CHANGES, Objects.equals(invoice, read.invoice()), invoice, read);
         }
         List<Change> changes = evidence.changes()
                 .filter(change -> change.window().advertiser() == account.advertiser())
@@ -108,7 +112,7 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
                 change -> new Line(change.window().ad(), change.servicePeriod()),
                 Change::delta);
         Evidence.requireEqual(
-                findings, Rule.INVOICE_EQUALS_RECOUNT, invoice == null ? Map.of() : invoice.lines(), lines);
+                findings, CheckedRule.INVOICE_EQUALS_RECOUNT, invoice == null ? Map.of() : invoice.lines(), lines);
         if (invoice != null) {
             Figures total = lines.values().stream().reduce(Figures.ZERO, Figures::plus);
             long earlierMicros = changes.stream()
@@ -117,7 +121,7 @@ record SealsEqualTheRecount(Evidence evidence, Findings findings) {
                     .sum();
             long due = cents(earlierMicros + total.costMicros()) - cents(earlierMicros);
             findings.require(
-                    Rule.INVOICE_EQUALS_RECOUNT,
+                    CheckedRule.INVOICE_EQUALS_RECOUNT,
                     invoice.clicks() == total.clicks()
                             && invoice.costMicros() == total.costMicros()
                             && invoice.amountDue() == due,

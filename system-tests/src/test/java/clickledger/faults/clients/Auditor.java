@@ -3,8 +3,8 @@ package clickledger.faults.clients;
 import clickledger.faults.history.Aftermath;
 import clickledger.faults.history.Aftermath.ShardExtent;
 import clickledger.faults.history.Aftermath.Statement;
-import clickledger.faults.history.Billing;
 import clickledger.faults.history.Figures;
+import clickledger.faults.history.ModelCalendar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,10 +24,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** Fetches the seals, the invoices and the raw archive through the API, as {@code docs/audit.md} describes. */
 public final class Auditor {
     private final Supplier<Endpoint> anyNode;
-    private final Billing billing;
+    private final ModelCalendar billing;
     private final Path folder;
 
-    Auditor(Supplier<Endpoint> anyNode, Billing billing, Path folder) {
+    Auditor(Supplier<Endpoint> anyNode, ModelCalendar billing, Path folder) {
         this.anyNode = anyNode;
         this.billing = billing;
         this.folder = folder;
@@ -101,11 +101,11 @@ public final class Auditor {
     }
 
     private byte[] download(String path) {
-        return Patience.answer(path, () -> anyNode.get().download(path));
+        return RecoveryWait.answer(path, () -> anyNode.get().download(path));
     }
 
     private List<JsonNode> list(String path, String field) {
-        return Endpoint.items(Patience.answer(path, () -> anyNode.get().pages(path)), field);
+        return Endpoint.items(RecoveryWait.answer(path, () -> anyNode.get().pages(path)), field);
     }
 
     private static long firstPosition(int shard, JsonNode cut) {

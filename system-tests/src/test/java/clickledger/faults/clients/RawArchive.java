@@ -1,10 +1,10 @@
 package clickledger.faults.clients;
 
 import clickledger.faults.history.Aftermath.ShardExtent;
-import clickledger.faults.history.Billing;
 import clickledger.faults.history.Figures;
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Row;
+import clickledger.faults.history.ModelCalendar;
+import clickledger.faults.history.SeenRow;
+import clickledger.faults.history.SentItem;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -70,28 +70,28 @@ final class RawArchive implements AutoCloseable {
                 .getFirst();
     }
 
-    List<Row> recordedRows() throws SQLException {
-        List<Row> rows = query(
+    List<SeenRow> recordedRows() throws SQLException {
+        List<SeenRow> rows = query(
                 "SELECT shard, position, stamp_ms, source, click_id, advertiser_id, ad_id, event_time_ms, cost_micros"
                         + " FROM attempts WHERE " + RECORDED,
                 row -> row(
                         row,
-                        new Item.Click(
+                        new SentItem.Click(
                                 row.getString(5), row.getLong(6), row.getLong(7), row.getLong(8), row.getLong(9))));
         rows.addAll(query(
                 "SELECT shard, position, stamp_ms, reason, click_id, verdict_id, action = 'retract', event_time_ms,"
                         + " advertiser_id FROM verdicts WHERE " + RECORDED,
                 row -> row(
                         row,
-                        new Item.Verdict(
+                        new SentItem.Verdict(
                                 row.getString(5), row.getString(6), row.getBoolean(7), (Long) row.getObject(8), (Long)
                                         row.getObject(9)))));
-        rows.sort(Comparator.comparingInt(Row::shard).thenComparingLong(Row::position));
+        rows.sort(Comparator.comparingInt(SeenRow::shard).thenComparingLong(SeenRow::position));
         return rows;
     }
 
     /** All that was billable at the period's cut, less all that was at the cut before. */
-    Figures billedToOthers(Billing billing, LocalDate period) throws SQLException {
+    Figures billedToOthers(ModelCalendar billing, LocalDate period) throws SQLException {
         return billableToOthers(billing, period)
                 .plus(billableToOthers(billing, period.minusDays(1)).negated());
     }
@@ -101,7 +101,7 @@ final class RawArchive implements AutoCloseable {
         database.close();
     }
 
-    private Figures billableToOthers(Billing billing, LocalDate period) throws SQLException {
+    private Figures billableToOthers(ModelCalendar billing, LocalDate period) throws SQLException {
         long cutMs = billing.cutMs(period);
         Figures sum = Figures.ZERO;
         // In parts, for the memory's sake. They are not the shards, since a hand-over leaves an id's rows in two.
@@ -115,8 +115,8 @@ final class RawArchive implements AutoCloseable {
         return sum;
     }
 
-    private static Row row(ResultSet row, Item item) throws SQLException {
-        return new Row(row.getInt(1), row.getLong(2), row.getLong(3), row.getString(4), item);
+    private static SeenRow row(ResultSet row, SentItem item) throws SQLException {
+        return new SeenRow(row.getInt(1), row.getLong(2), row.getLong(3), row.getString(4), item);
     }
 
     private <T> List<T> query(String sql, RowReader<T> reader) throws SQLException {

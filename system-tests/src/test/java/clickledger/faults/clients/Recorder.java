@@ -1,12 +1,12 @@
 package clickledger.faults.clients;
 
 import clickledger.faults.history.Aftermath;
-import clickledger.faults.history.Billing;
-import clickledger.faults.history.Event;
-import clickledger.faults.history.Event.Write;
-import clickledger.faults.history.History;
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Outcome;
+import clickledger.faults.history.ClientHistory;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.HistoryEvent.Write;
+import clickledger.faults.history.ModelCalendar;
+import clickledger.faults.history.SeenOutcome;
+import clickledger.faults.history.SentItem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -38,15 +38,15 @@ public final class Recorder implements AutoCloseable {
     private static final long TICK_PAUSE_MS = 400;
     private static final long MAX_EVENT_LEAD_MS = 5 * 60_000;
 
-    private final Billing billing;
+    private final ModelCalendar billing;
     private final ClusterTime time;
     private final Random seeds;
     private final Workload workload;
     private final Sender sender;
     private final Watcher watcher;
-    private final Queue<Event> events = new ConcurrentLinkedQueue<>();
-    private final Queue<List<Item>> toRepeat = new ConcurrentLinkedQueue<>();
-    private final List<List<Item>> spool = new ArrayList<>();
+    private final Queue<HistoryEvent> events = new ConcurrentLinkedQueue<>();
+    private final Queue<List<SentItem>> toRepeat = new ConcurrentLinkedQueue<>();
+    private final List<List<SentItem>> spool = new ArrayList<>();
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
     private final Map<Integer, Long> confirmedSinceNs = new ConcurrentHashMap<>();
@@ -60,7 +60,7 @@ public final class Recorder implements AutoCloseable {
     private boolean makingTraffic = true;
     private volatile boolean closed;
 
-    public Recorder(long seed, Billing billing, ClusterTime time) {
+    public Recorder(long seed, ModelCalendar billing, ClusterTime time) {
         this.billing = billing;
         this.time = time;
         this.seeds = new Random(seed);
@@ -87,12 +87,12 @@ public final class Recorder implements AutoCloseable {
         endpoints.removeIf(endpoint -> endpoint.node() == node);
     }
 
-    public void add(Event event) {
+    public void add(HistoryEvent event) {
         events.add(event);
     }
 
-    public History history() {
-        return new History(billing, List.copyOf(events));
+    public ClientHistory history() {
+        return new ClientHistory(billing, List.copyOf(events));
     }
 
     /** Waits until each node confirms a new request that is large enough to touch every click shard. */
@@ -114,30 +114,30 @@ public final class Recorder implements AutoCloseable {
     public void awaitEntriesInEveryShard(Endpoint endpoint) {
         long nowMs = time.latestMs();
         time.tick(endpoint);
-        Patience.until("the watermark passes " + nowMs, () -> watcher.status(endpoint) > nowMs);
+        RecoveryWait.until("the watermark passes " + nowMs, () -> watcher.status(endpoint) > nowMs);
     }
 
     public void awaitSealed(LocalDate period) {
-        Patience.until(period + " is sealed", () -> watcher.periods(any()).contains(period));
+        RecoveryWait.until(period + " is sealed", () -> watcher.periods(any()).contains(period));
     }
 
     /** Records one answer of this node on which periods are sealed. */
     public void readPeriods(Endpoint endpoint) {
-        Patience.answer("the periods", () -> watcher.periods(endpoint));
+        RecoveryWait.answer("the periods", () -> watcher.periods(endpoint));
     }
 
     /** Sends many bulky requests to one node at once, and says whether it called any of them an overload. */
     public boolean flood(int node, int requests, int clicksEach, int paddingBytes) {
         Endpoint endpoint =
                 endpoints.stream().filter(e -> e.node() == node).findAny().orElseThrow();
-        Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
+        Queue<SeenOutcome> outcomes = new ConcurrentLinkedQueue<>();
         try (ExecutorService flood = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int request = 0; request < requests; request++) {
                 unsettled.incrementAndGet();
                 flood.execute(() -> outcomes.addAll(send(endpoint, workload.nextClicks(clicksEach), paddingBytes)));
             }
         }
-        return outcomes.contains(Outcome.OVERLOADED);
+        return outcomes.contains(SeenOutcome.OVERLOADED);
     }
 
     /** Makes requests of clicks and keeps them, as a sender does that reaches no majority. */
@@ -159,7 +159,7 @@ public final class Recorder implements AutoCloseable {
         synchronized (this) {
             makingTraffic = false;
         }
-        Patience.until("every write is confirmed or rejected", () -> unsettled.get() == 0);
+        RecoveryWait.until("every write is confirmed or rejected", () -> unsettled.get() == 0);
     }
 
     /** Seals all that was written, reads all of it through every node, and copies the archive into a folder. */
@@ -168,11 +168,11 @@ public final class Recorder implements AutoCloseable {
         LocalDate last = billing.period(time.latestMs() + MAX_EVENT_LEAD_MS);
         time.moveTo(billing.cutMs(last));
         awaitSealed(last);
-        Patience.until("the watermark passes the last cut", () -> watcher.status(any()) >= billing.cutMs(last));
+        RecoveryWait.until("the watermark passes the last cut", () -> watcher.status(any()) >= billing.cutMs(last));
         long settledNs = System.nanoTime();
         for (Endpoint endpoint : endpoints) {
             for (long advertiser : Workload.ADVERTISERS) {
-                Patience.until(
+                RecoveryWait.until(
                         "node " + endpoint.node() + " answers reads", () -> watcher.readAll(endpoint, advertiser));
             }
         }
@@ -180,7 +180,7 @@ public final class Recorder implements AutoCloseable {
         if (!failures.isEmpty()) {
             throw new AssertionError("a client could not understand an answer", failures.peek());
         }
-        List<LocalDate> sealed = Patience.answer("the periods", () -> watcher.periods(any()));
+        List<LocalDate> sealed = RecoveryWait.answer("the periods", () -> watcher.periods(any()));
         return new Auditor(this::any, billing, scratch).collect(settledNs, sealed);
     }
 
@@ -192,7 +192,7 @@ public final class Recorder implements AutoCloseable {
 
     private static void await(String what, Map<Integer, Long> newestBeganNs, long sinceNs, int... nodes) {
         for (int node : nodes) {
-            Patience.until("node " + node + " " + what, () -> newestBeganNs.getOrDefault(node, sinceNs) > sinceNs);
+            RecoveryWait.until("node " + node + " " + what, () -> newestBeganNs.getOrDefault(node, sinceNs) > sinceNs);
         }
     }
 
@@ -201,7 +201,7 @@ public final class Recorder implements AutoCloseable {
             try {
                 while (!closed && endpoints.contains(endpoint)) {
                     step.run();
-                    Patience.hold(pauseMs);
+                    RecoveryWait.hold(pauseMs);
                 }
             } catch (RuntimeException | Error e) {
                 failures.add(e);
@@ -212,20 +212,20 @@ public final class Recorder implements AutoCloseable {
     /** One new request in ten goes to a second node at the same moment. */
     private void write(Endpoint endpoint, Random random) {
         boolean repeats = random.nextInt(8) != 0 || !isMakingTraffic();
-        List<Item> items = repeats ? toRepeat.poll() : null;
+        List<SentItem> items = repeats ? toRepeat.poll() : null;
         if (items == null) {
             int copies = random.nextInt(10) == 0 ? 2 : 1;
             if (!admit(copies)) {
                 return;
             }
-            List<Item> fresh = workload.nextRequest();
+            List<SentItem> fresh = workload.nextRequest();
             if (copies == 2 && !closed) {
                 Thread.startVirtualThread(() -> send(any(), fresh, 0));
             }
             items = fresh;
         }
-        if (send(endpoint, items, 0).stream().allMatch(Outcome::needsRetry)) {
-            Patience.hold(5 * WRITE_PAUSE_MS);
+        if (send(endpoint, items, 0).stream().allMatch(SeenOutcome::needsRetry)) {
+            RecoveryWait.hold(5 * WRITE_PAUSE_MS);
         }
     }
 
@@ -240,9 +240,9 @@ public final class Recorder implements AutoCloseable {
         return makingTraffic;
     }
 
-    private List<Outcome> send(Endpoint endpoint, List<Item> items, int paddingBytes) {
+    private List<SeenOutcome> send(Endpoint endpoint, List<SentItem> items, int paddingBytes) {
         Write write = sender.send(endpoint, items, paddingBytes);
-        List<Item> left = new ArrayList<>();
+        List<SentItem> left = new ArrayList<>();
         IntStream.range(0, items.size())
                 .filter(index -> write.outcomes().get(index).needsRetry())
                 .forEach(index -> left.add(items.get(index)));
@@ -253,9 +253,9 @@ public final class Recorder implements AutoCloseable {
         }
         long beganNs = write.span().beganNs();
         endedSinceNs.merge(endpoint.node(), beganNs, Math::max);
-        if (items.size() >= WIDE_REQUEST && left.isEmpty() && write.outcomes().contains(Outcome.CONFIRMED)) {
+        if (items.size() >= WIDE_REQUEST && left.isEmpty() && write.outcomes().contains(SeenOutcome.CONFIRMED)) {
             confirmedSinceNs.merge(endpoint.node(), beganNs, Math::max);
-        } else if (items.size() >= WIDE_REQUEST && write.outcomes().stream().allMatch(Outcome::refused)) {
+        } else if (items.size() >= WIDE_REQUEST && write.outcomes().stream().allMatch(SeenOutcome::refused)) {
             refusedSinceNs.merge(endpoint.node(), beganNs, Math::max);
         }
         return write.outcomes();

@@ -1,11 +1,11 @@
 package clickledger.faults.clients;
 
-import clickledger.faults.history.Event;
-import clickledger.faults.history.Event.Write;
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Item.Click;
-import clickledger.faults.history.Item.Verdict;
-import clickledger.faults.history.Outcome;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.HistoryEvent.Write;
+import clickledger.faults.history.SeenOutcome;
+import clickledger.faults.history.SentItem;
+import clickledger.faults.history.SentItem.Click;
+import clickledger.faults.history.SentItem.Verdict;
 import clickledger.faults.history.Span;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -21,16 +21,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** Sends one request, once, and records what became of each item. */
 final class Sender {
     private final ClusterTime time;
-    private final Consumer<Event> record;
+    private final Consumer<HistoryEvent> record;
     private final AtomicLong numbers = new AtomicLong();
 
-    Sender(ClusterTime time, Consumer<Event> record) {
+    Sender(ClusterTime time, Consumer<HistoryEvent> record) {
         this.time = time;
         this.record = record;
     }
 
     /** The items are all clicks or all verdicts. Each gets an unknown field of {@code paddingBytes}, if any. */
-    Write send(Endpoint endpoint, List<Item> items, int paddingBytes) {
+    Write send(Endpoint endpoint, List<SentItem> items, int paddingBytes) {
         long number = numbers.incrementAndGet();
         StringBuilder body = new StringBuilder();
         for (int index = 0; index < items.size(); index++) {
@@ -48,17 +48,19 @@ final class Sender {
             answer = null;
         }
         Span span = new Span(endpoint.node(), beganNs, System.nanoTime());
-        List<Outcome> outcomes =
-                answer == null ? Collections.nCopies(items.size(), Outcome.UNKNOWN) : outcomes(answer, items.size());
+        List<SeenOutcome> outcomes = answer == null
+                ? Collections.nCopies(items.size(), SeenOutcome.UNKNOWN)
+                : outcomes(answer, items.size());
         if (answer != null && !statusFits(answer, outcomes)) {
-            record.accept(new Event.Malformed(span, path + " answered " + answer.statusCode() + " " + answer.body()));
+            record.accept(
+                    new HistoryEvent.Malformed(span, path + " answered " + answer.statusCode() + " " + answer.body()));
         }
         Write write = new Write(span, number, earliestMs, time.latestMs(), items, outcomes);
         record.accept(write);
         return write;
     }
 
-    private static ObjectNode json(Item item, String tag) {
+    private static ObjectNode json(SentItem item, String tag) {
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("click_id", item.clickId());
         return switch (item) {
             case Click click ->
@@ -76,42 +78,42 @@ final class Sender {
         };
     }
 
-    private static List<Outcome> outcomes(HttpResponse<String> answer, int count) {
+    private static List<SeenOutcome> outcomes(HttpResponse<String> answer, int count) {
         JsonNode body = Endpoint.json(answer);
         if (!body.has("results")) {
             return Collections.nCopies(
                     count,
                     switch (answer.statusCode()) {
-                        case 429 -> Outcome.OVERLOADED;
-                        case 503 -> Outcome.UNAVAILABLE;
-                        default -> Outcome.UNKNOWN;
+                        case 429 -> SeenOutcome.OVERLOADED;
+                        case 503 -> SeenOutcome.UNAVAILABLE;
+                        default -> SeenOutcome.UNKNOWN;
                     });
         }
-        List<Outcome> outcomes = new ArrayList<>(Collections.nCopies(count, Outcome.CONFIRMED));
+        List<SeenOutcome> outcomes = new ArrayList<>(Collections.nCopies(count, SeenOutcome.CONFIRMED));
         for (JsonNode result : body.get("results")) {
             outcomes.set(result.required("index").asInt(), outcome(result));
         }
         return outcomes;
     }
 
-    private static Outcome outcome(JsonNode result) {
+    private static SeenOutcome outcome(JsonNode result) {
         String status = result.required("status").asString();
         return switch (status.equals("retry") ? result.required("code").asString() : status) {
-            case "duplicate", "pending" -> Outcome.CONFIRMED;
-            case "rejected" -> Outcome.REJECTED;
-            case "overloaded" -> Outcome.OVERLOADED;
-            case "unavailable" -> Outcome.UNAVAILABLE;
-            case "unknown" -> Outcome.UNKNOWN;
+            case "duplicate", "pending" -> SeenOutcome.CONFIRMED;
+            case "rejected" -> SeenOutcome.REJECTED;
+            case "overloaded" -> SeenOutcome.OVERLOADED;
+            case "unavailable" -> SeenOutcome.UNAVAILABLE;
+            case "unknown" -> SeenOutcome.UNKNOWN;
             default -> throw new IllegalStateException("an undocumented result: " + result);
         };
     }
 
     /** A client that reads only the HTTP status must lose nothing. */
-    private static boolean statusFits(HttpResponse<String> answer, List<Outcome> outcomes) {
-        if (outcomes.stream().anyMatch(Outcome::needsRetry)) {
+    private static boolean statusFits(HttpResponse<String> answer, List<SeenOutcome> outcomes) {
+        if (outcomes.stream().anyMatch(SeenOutcome::needsRetry)) {
             return (answer.statusCode() == 429 || answer.statusCode() == 503)
                     && answer.headers().firstValue("Retry-After").isPresent();
         }
-        return answer.statusCode() == (outcomes.contains(Outcome.REJECTED) ? 422 : 200);
+        return answer.statusCode() == (outcomes.contains(SeenOutcome.REJECTED) ? 422 : 200);
     }
 }

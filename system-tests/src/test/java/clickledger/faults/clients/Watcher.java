@@ -1,14 +1,14 @@
 package clickledger.faults.clients;
 
-import clickledger.faults.history.Entry;
-import clickledger.faults.history.Event;
-import clickledger.faults.history.Event.Invoice;
-import clickledger.faults.history.Event.Line;
-import clickledger.faults.history.Event.Seal;
-import clickledger.faults.history.Event.Shown;
+import clickledger.faults.history.AdWindow;
 import clickledger.faults.history.Figures;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.HistoryEvent.Invoice;
+import clickledger.faults.history.HistoryEvent.Line;
+import clickledger.faults.history.HistoryEvent.Seal;
+import clickledger.faults.history.HistoryEvent.Shown;
+import clickledger.faults.history.SeenEntry;
 import clickledger.faults.history.Span;
-import clickledger.faults.history.Window;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,14 +25,14 @@ import tools.jackson.databind.JsonNode;
 final class Watcher {
     private static final String ALL_TIME = "?from=2020-01-01T00:00:00Z&to=2100-01-01T00:00:00Z";
 
-    private final Consumer<Event> record;
+    private final Consumer<HistoryEvent> record;
 
     /** Most answers repeat earlier ones, so equal parts are kept once. */
     private final Map<Shown, Shown> shown = new ConcurrentHashMap<>();
 
-    private final Map<Entry, Entry> entries = new ConcurrentHashMap<>();
+    private final Map<SeenEntry, SeenEntry> entries = new ConcurrentHashMap<>();
 
-    Watcher(Consumer<Event> record) {
+    Watcher(Consumer<HistoryEvent> record) {
         this.record = record;
     }
 
@@ -51,12 +51,12 @@ final class Watcher {
                     }
                 }
                 case 2, 3 -> ledger(endpoint, advertiser, ad);
-                case 4, 5 -> counts(endpoint, advertiser, Window.ALL_ADS);
+                case 4, 5 -> counts(endpoint, advertiser, AdWindow.ALL_ADS);
                 default -> counts(endpoint, advertiser, ad);
             }
         } catch (Endpoint.Declined declined) {
             if (declined.status != 503 && declined.status != 429) {
-                record.accept(new Event.Malformed(since(beganNs, endpoint), declined.getMessage()));
+                record.accept(new HistoryEvent.Malformed(since(beganNs, endpoint), declined.getMessage()));
             }
         } catch (IOException _) {
             // No answer promises nothing.
@@ -65,7 +65,7 @@ final class Watcher {
 
     /** Everything about one advertiser, and gives true. */
     boolean readAll(Endpoint endpoint, long advertiser) throws IOException {
-        counts(endpoint, advertiser, Window.ALL_ADS);
+        counts(endpoint, advertiser, AdWindow.ALL_ADS);
         for (long ad = 1; ad <= Workload.ADS_EACH; ad++) {
             counts(endpoint, advertiser, ad);
             ledger(endpoint, advertiser, ad);
@@ -83,7 +83,7 @@ final class Watcher {
         if (!status.hasNonNull("watermark")) {
             return 0;
         }
-        record.accept(new Event.StatusRead(since(beganNs, endpoint), timeMs(status, "watermark")));
+        record.accept(new HistoryEvent.StatusRead(since(beganNs, endpoint), timeMs(status, "watermark")));
         return timeMs(status, "watermark");
     }
 
@@ -104,34 +104,35 @@ final class Watcher {
                         period.required("seal_hash").asString(),
                         period.required("previous_seal_hash").asString());
             }
-            record.accept(new Event.PeriodRead(span, date(period, "period"), seal));
+            record.accept(new HistoryEvent.PeriodRead(span, date(period, "period"), seal));
         }
         return sealed;
     }
 
     private void counts(Endpoint endpoint, long advertiser, long ad) throws IOException {
         long beganNs = System.nanoTime();
-        String path = "/v1/advertisers/" + advertiser + (ad == Window.ALL_ADS ? "" : "/ads/" + ad) + "/counts";
+        String path = "/v1/advertisers/" + advertiser + (ad == AdWindow.ALL_ADS ? "" : "/ads/" + ad) + "/counts";
         List<JsonNode> pages = endpoint.pages(path + ALL_TIME);
         Span span = since(beganNs, endpoint);
         List<Shown> windows = Endpoint.items(pages, "windows").stream()
                 .map(window -> new Shown(
-                        new Window(advertiser, ad, timeMs(window, "start")),
-                        ad == Window.ALL_ADS ? 0 : number(window, "revision"),
+                        new AdWindow(advertiser, ad, timeMs(window, "start")),
+                        ad == AdWindow.ALL_ADS ? 0 : number(window, "revision"),
                         figures(window)))
                 .map(window -> shown.computeIfAbsent(window, first -> first))
                 .toList();
-        record.accept(new Event.CountsRead(span, advertiser, ad, timeMs(pages.getFirst(), "watermark"), windows));
+        record.accept(
+                new HistoryEvent.CountsRead(span, advertiser, ad, timeMs(pages.getFirst(), "watermark"), windows));
     }
 
     private void ledger(Endpoint endpoint, long advertiser, long ad) throws IOException {
         long beganNs = System.nanoTime();
         List<JsonNode> pages = endpoint.pages("/v1/advertisers/" + advertiser + "/ledger?ad_id=" + ad);
         Span span = since(beganNs, endpoint);
-        List<Entry> read = Endpoint.items(pages, "entries").stream()
+        List<SeenEntry> read = Endpoint.items(pages, "entries").stream()
                 .map(entry -> entries.computeIfAbsent(entry(entry), first -> first))
                 .toList();
-        record.accept(new Event.LedgerRead(span, advertiser, ad, read));
+        record.accept(new HistoryEvent.LedgerRead(span, advertiser, ad, read));
     }
 
     /** An advertiser with no lines has no invoice, which is recorded as null. */
@@ -157,13 +158,13 @@ final class Watcher {
                 throw declined;
             }
         }
-        record.accept(new Event.InvoiceRead(since(beganNs, endpoint), advertiser, period, invoice));
+        record.accept(new HistoryEvent.InvoiceRead(since(beganNs, endpoint), advertiser, period, invoice));
     }
 
-    private static Entry entry(JsonNode entry) {
-        return new Entry(
+    private static SeenEntry entry(JsonNode entry) {
+        return new SeenEntry(
                 entry.required("entry_id").asString(),
-                new Window(number(entry, "advertiser_id"), number(entry, "ad_id"), timeMs(entry, "window_start")),
+                new AdWindow(number(entry, "advertiser_id"), number(entry, "ad_id"), timeMs(entry, "window_start")),
                 number(entry, "revision"),
                 entry.required("reason").asString(),
                 new Figures(

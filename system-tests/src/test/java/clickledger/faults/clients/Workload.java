@@ -1,8 +1,8 @@
 package clickledger.faults.clients;
 
-import clickledger.faults.history.Item;
-import clickledger.faults.history.Item.Click;
-import clickledger.faults.history.Item.Verdict;
+import clickledger.faults.history.SentItem;
+import clickledger.faults.history.SentItem.Click;
+import clickledger.faults.history.SentItem.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,16 +47,16 @@ final class Workload {
     }
 
     /** Clicks or verdicts for one request. */
-    synchronized List<Item> nextRequest() {
+    synchronized List<SentItem> nextRequest() {
         return !clicks.isEmpty() && random.nextInt(8) == 0
-                ? Stream.<Item>generate(this::nextVerdict)
+                ? Stream.<SentItem>generate(this::nextVerdict)
                         .limit(1 + random.nextInt(30))
                         .toList()
                 : nextClicks(1 + random.nextInt(80));
     }
 
-    synchronized List<Item> nextClicks(int count) {
-        return Stream.<Item>generate(this::nextClick).limit(count).toList();
+    synchronized List<SentItem> nextClicks(int count) {
+        return Stream.<SentItem>generate(this::nextClick).limit(count).toList();
     }
 
     private Click nextClick() {

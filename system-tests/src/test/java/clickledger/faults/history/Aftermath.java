@@ -10,7 +10,7 @@ import java.util.Map;
  * @param settledNs reads that began after this must show everything
  * @param rows the recorder's rows of the archive, by shard and position
  */
-public record Aftermath(long settledNs, List<Row> rows, List<ShardExtent> extents, List<Statement> statements) {
+public record Aftermath(long settledNs, List<SeenRow> rows, List<ShardExtent> extents, List<Statement> statements) {
     /** Counts over a shard's whole archive, other senders' rows included, and the position of its last cut. */
     public record ShardExtent(int shard, long rows, long distinctPositions, long endPosition, long cutPosition) {}
 

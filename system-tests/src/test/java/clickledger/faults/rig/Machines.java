@@ -7,7 +7,7 @@ import clickledger.cli.local.LocalPorts;
 import clickledger.cluster.config.Member;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterCopy;
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.support.Ports;
 import clickledger.support.QuickStart;
 import clickledger.support.Release;
@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A local cluster's processes, disks, clocks and network, and all that can be done to them. Each act is noted. */
 public final class Machines implements AutoCloseable {
-    private final Network network;
+    private final PeerProxies network;
     private final Map<Integer, SmallDisk> smallDisks = new HashMap<>();
     private final Map<Integer, Release> onEarlierRelease = new HashMap<>();
     private final Consumer<String> note;
@@ -38,9 +38,9 @@ public final class Machines implements AutoCloseable {
     private final int port;
     private int slotsUsed;
 
-    Machines(Scenario scenario, Path folder, Consumer<String> note) throws IOException {
+    Machines(TrialCluster scenario, Path folder, Consumer<String> note) throws IOException {
         this.note = note;
-        network = new Network(scenario.roundTripMs);
+        network = new PeerProxies(scenario.roundTripMs);
         port = Ports.free();
         slotsUsed = scenario.nodes;
         cluster = scenario.creator != null
@@ -62,7 +62,7 @@ public final class Machines implements AutoCloseable {
         }
     }
 
-    private LocalCluster createdByEarlierRelease(Scenario scenario, Path folder) throws IOException {
+    private LocalCluster createdByEarlierRelease(TrialCluster scenario, Path folder) throws IOException {
         List<String> words = new ArrayList<>(List.of(
                 "local",
                 "up",
@@ -157,7 +157,7 @@ public final class Machines implements AutoCloseable {
     /** A node that ends by itself fails the wait. */
     public void awaitReady(int... nodes) {
         for (int node : nodes) {
-            Patience.until("node " + node + " is ready", () -> {
+            RecoveryWait.until("node " + node + " is ready", () -> {
                 if (node(node).process().isEmpty()) {
                     throw new AssertionError("node " + node + " has exited");
                 }
@@ -187,7 +187,7 @@ public final class Machines implements AutoCloseable {
                 .flatMap(node -> node(node).process().stream())
                 .toList();
         processes.forEach(ProcessHandle::destroyForcibly);
-        processes.forEach(process -> Patience.until("a killed node is gone", () -> !process.isAlive()));
+        processes.forEach(process -> RecoveryWait.until("a killed node is gone", () -> !process.isAlive()));
     }
 
     /** Kills the nodes and empties their disks. */

@@ -2,7 +2,7 @@ package clickledger.faults.rig;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +64,7 @@ public final class StarvedCore implements AutoCloseable {
         for (int node : nodes) {
             trial.note("cores " + cores + " for " + node);
             // It fails if one of the threads ends meanwhile.
-            Patience.until("node " + node + " is moved", () -> {
+            RecoveryWait.until("node " + node + " is moved", () -> {
                 long pid = trial.machines
                         .node(node)
                         .process()

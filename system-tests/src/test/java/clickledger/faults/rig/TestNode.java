@@ -3,7 +3,7 @@ package clickledger.faults.rig;
 import clickledger.cli.node.NodeCommand;
 import clickledger.cluster.config.NodeConfig;
 import clickledger.core.replica.Replica;
-import clickledger.faults.clients.Patience;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.server.node.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +28,7 @@ public final class TestNode {
         Thread.ofPlatform().daemon().start(() -> {
             while (test.isAlive()) {
                 shiftMs.set(read(shiftFile));
-                Patience.hold(50);
+                RecoveryWait.hold(50);
             }
             Runtime.getRuntime().halt(1);
         });

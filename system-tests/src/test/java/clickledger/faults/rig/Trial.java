@@ -3,17 +3,17 @@ package clickledger.faults.rig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.cluster.net.Certificates;
-import clickledger.faults.checks.Findings;
+import clickledger.faults.checks.BrokenRules;
 import clickledger.faults.clients.ClusterTime;
 import clickledger.faults.clients.Endpoint;
 import clickledger.faults.clients.ManualTime;
-import clickledger.faults.clients.Patience;
 import clickledger.faults.clients.Recorder;
+import clickledger.faults.clients.RecoveryWait;
 import clickledger.faults.clients.WallTime;
 import clickledger.faults.history.Aftermath;
-import clickledger.faults.history.Billing;
-import clickledger.faults.history.Event;
-import clickledger.faults.history.History;
+import clickledger.faults.history.ClientHistory;
+import clickledger.faults.history.HistoryEvent;
+import clickledger.faults.history.ModelCalendar;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -36,14 +36,14 @@ public final class Trial {
     /** Longer than a write may take, so that requests both begin and end within an outage. */
     private static final long OUTAGE_MS = 7000;
 
-    public record Result(History history, Aftermath aftermath) {
-        public Findings findings() {
-            return Findings.of(history, aftermath);
+    public record Result(ClientHistory history, Aftermath aftermath) {
+        public BrokenRules findings() {
+            return BrokenRules.of(history, aftermath);
         }
     }
 
     public final Random random;
-    public final Billing billing;
+    public final ModelCalendar billing;
     public final ClusterTime time;
     public final Recorder clients;
     public final Machines machines;
@@ -52,10 +52,10 @@ public final class Trial {
     private final List<String> notes = new ArrayList<>();
     private final HttpClient http;
 
-    private Trial(Scenario scenario, Path folder) throws IOException {
+    private Trial(TrialCluster scenario, Path folder) throws IOException {
         this.folder = folder;
         random = new Random(scenario.seed);
-        billing = new Billing(
+        billing = new ModelCalendar(
                 ZoneId.of(scenario.settings.getOrDefault("billing.zone", "UTC")), scenario.grace.toMillis());
         time = scenario.manualClock == null ? new WallTime(this::shiftAllClocks) : new ManualTime(scenario.manualClock);
         clients = new Recorder(scenario.seed, billing, time);
@@ -68,7 +68,7 @@ public final class Trial {
         http = builder.build();
     }
 
-    static Result run(Scenario scenario, Scenario.Script script, boolean judge) throws Exception {
+    static Result run(TrialCluster scenario, TrialCluster.Script script, boolean judge) throws Exception {
         Path folder = Files.createDirectories(Path.of("target", "faults", scenario.name))
                 .toRealPath();
         Disks.empty(folder);
@@ -78,7 +78,7 @@ public final class Trial {
                 Recorder _ = trial.clients) {
             result = trial.playOrTellState(script);
             if (judge) {
-                Findings findings = result.findings();
+                BrokenRules findings = result.findings();
                 assertThat(findings.broken())
                         .withFailMessage(findings::toString)
                         .isEmpty();
@@ -99,7 +99,7 @@ public final class Trial {
 
     public void note(String text) {
         notes.add(Instant.now() + " " + text);
-        clients.add(new Event.Note(System.nanoTime(), notes.getLast()));
+        clients.add(new HistoryEvent.Note(System.nanoTime(), notes.getLast()));
     }
 
     /** An empty place for a script's own files. */
@@ -115,7 +115,7 @@ public final class Trial {
     public void expectService(int... nodes) {
         clients.awaitConfirmations(nodes);
         note("confirming " + Arrays.toString(nodes));
-        Patience.hold(500 + random.nextInt(1500));
+        RecoveryWait.hold(500 + random.nextInt(1500));
     }
 
     /** Keeps things as they are for a while, in which these nodes must confirm no write and show no figure. */
@@ -133,7 +133,7 @@ public final class Trial {
         machines.heal();
         machines.start(down);
         machines.awaitReady(machines.all());
-        Patience.until("every shard has all its replicas", this::isWhole);
+        RecoveryWait.until("every shard has all its replicas", this::isWhole);
         expectService(machines.all());
     }
 
@@ -148,7 +148,7 @@ public final class Trial {
     /** Names the version of the nodes that it finds, and the next if another change comes first. */
     public JsonNode changeNodes(int node, String path, String body) {
         note(path + " " + body);
-        return Patience.answer(path, () -> {
+        return RecoveryWait.answer(path, () -> {
             JsonNode version = endpoint(node).get("/v1/nodes").required("version");
             return endpoint(node)
                     .order(
@@ -159,14 +159,14 @@ public final class Trial {
 
     /** The shards as a node's status lists them. */
     public List<JsonNode> shards(int node) {
-        return Patience.answer("a status", () -> endpoint(node).get("/v1/status"))
+        return RecoveryWait.answer("a status", () -> endpoint(node).get("/v1/status"))
                 .required("shards")
                 .valueStream()
                 .toList();
     }
 
     /** A cluster that is stuck can say why only while its nodes still run. */
-    private Result playOrTellState(Scenario.Script script) throws Exception {
+    private Result playOrTellState(TrialCluster.Script script) throws Exception {
         try {
             return play(script);
         } catch (ConditionTimeoutException e) {
@@ -184,7 +184,7 @@ public final class Trial {
         }
     }
 
-    private Result play(Scenario.Script script) throws Exception {
+    private Result play(TrialCluster.Script script) throws Exception {
         machines.start(machines.all());
         machines.found();
         machines.awaitReady(machines.all());
@@ -213,9 +213,9 @@ public final class Trial {
     private void expectRefusal(boolean readsToo, int... nodes) {
         Set<Integer> refusing = Arrays.stream(nodes).boxed().collect(Collectors.toSet());
         long fromNs = System.nanoTime();
-        Patience.hold(OUTAGE_MS);
+        RecoveryWait.hold(OUTAGE_MS);
         clients.awaitAnswers(fromNs, nodes);
-        clients.add(new Event.Outage(fromNs, System.nanoTime(), refusing, readsToo));
+        clients.add(new HistoryEvent.Outage(fromNs, System.nanoTime(), refusing, readsToo));
     }
 
     private void shiftAllClocks(long shiftMs) {

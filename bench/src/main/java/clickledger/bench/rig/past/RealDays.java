@@ -9,7 +9,7 @@ import clickledger.core.clicks.ids.IdIndex;
 import clickledger.core.clicks.ids.RawSegment;
 import clickledger.core.io.FileStore;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 import clickledger.storage.archive.ParquetArchive;
 import clickledger.storage.ids.SegmentedIdIndex;
@@ -65,7 +65,8 @@ final class RealDays implements ArchivedRows {
                 ids.lookUp(new AttemptRows(rows), stampMs).repeats(),
                 (_, _) -> {});
         ids.appendVerdict(
-                new Verdict("past-" + segment, "unseen-" + segment, Verdict.Action.VOID, null, stampMs, "past"),
+                new FraudVerdict(
+                        "past-" + segment, "unseen-" + segment, FraudVerdict.Action.VOID, null, stampMs, "past"),
                 stampMs);
     }
 

@@ -5,7 +5,7 @@ import static clickledger.blocks.Digests.ofValue;
 import static clickledger.blocks.Digests.weight;
 
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -51,11 +51,11 @@ public final class LogDigests {
         attempts += entry.sum() * weight(position) + 2 * entry.indexedSum() + ofValue(STAMP, stampMs) * sumOfWeights;
     }
 
-    public void addVerdict(Verdict verdict, long position, long stampMs) {
+    public void addVerdict(FraudVerdict verdict, long position, long stampMs) {
         long row = ofValue(STAMP, stampMs)
                 + ofText(VERDICT_ID, verdict.verdictId())
                 + ofText(CLICK_ID, verdict.clickId())
-                + ofValue(ACTION, verdict.action() == Verdict.Action.VOID ? VOID : RETRACT)
+                + ofValue(ACTION, verdict.action() == FraudVerdict.Action.VOID ? VOID : RETRACT)
                 + ofText(REASON, verdict.reason())
                 + ofNumber(EVENT_TIME, verdict.eventTimeMs())
                 + ofText(AUTHOR, verdict.author())

@@ -13,8 +13,8 @@ import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,12 +81,12 @@ public record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicat
 
     /** Replaces the candidates of such voids. Both are by their place among all the entry's verdicts. It gives those places. */
     public BitSet correct(
-            List<List<Candidate>> candidates, Supplier<SortedMap<Integer, Verdict>> voids, Lineages lineages) {
+            List<List<Candidate>> candidates, Supplier<SortedMap<Integer, FraudVerdict>> voids, Lineages lineages) {
         BitSet corrected = new BitSet();
         if (!hasBackfillSince(0)) {
             return corrected;
         }
-        SortedMap<Integer, Verdict> open = voids.get();
+        SortedMap<Integer, FraudVerdict> open = voids.get();
         open.entrySet().removeIf(each -> hasExact(each.getValue(), candidates.get(each.getKey()), stampMs));
         Map<BackfillLineage.Question, BackfillLineage> after =
                 afterEntry(questionsOf(open.values()), lineages, (_, _) -> {});
@@ -101,17 +101,17 @@ public record BackfilledIds(IdHistory history, AttemptRows entry, int[] duplicat
     }
 
     /** Whether the void names one of these clicks, whatever other attempts its id has. */
-    public static boolean hasExact(Verdict verdict, List<Candidate> candidates, long stampMs) {
+    public static boolean hasExact(FraudVerdict verdict, List<Candidate> candidates, long stampMs) {
         return Candidate.allowed(verdict, stampMs, candidates).stream()
                 .anyMatch(
                         one -> Objects.equals(verdict.eventTimeMs(), one.click().eventTimeMs()));
     }
 
-    public static BackfillLineage.Question questionOf(Verdict verdict) {
+    public static BackfillLineage.Question questionOf(FraudVerdict verdict) {
         return new BackfillLineage.Question(verdict.clickId(), verdict.eventTimeMs());
     }
 
-    public static Set<BackfillLineage.Question> questionsOf(Collection<Verdict> voids) {
+    public static Set<BackfillLineage.Question> questionsOf(Collection<FraudVerdict> voids) {
         return voids.stream().map(BackfilledIds::questionOf).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 

@@ -6,8 +6,8 @@ import clickledger.core.clicks.requests.Stored;
 import clickledger.core.clicks.resend.ResendStories;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ShardMap;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Futures;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.Request;
@@ -60,7 +60,7 @@ public record WritePart(ShardId shard, List<Integer> places, Request<Stored> wri
             case StoreAttempts store ->
                 AttemptRows.unpack(store.rows()).stream().map(Attempt::clickId).toList();
             case StoreVerdicts store ->
-                store.verdicts().stream().map(Verdict::clickId).toList();
+                store.verdicts().stream().map(FraudVerdict::clickId).toList();
             case ResendStories store ->
                 store.rows().stream().map(row -> row.lost().clickId()).toList();
             default -> List.of();

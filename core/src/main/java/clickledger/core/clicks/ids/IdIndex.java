@@ -6,7 +6,7 @@ import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.BillingCalendar;
 import clickledger.core.model.ClusterSpec;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.StateDigest;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +173,7 @@ public interface IdIndex extends AutoCloseable {
 
     ClickReads readAhead(List<String> clickIds);
 
-    void appendVerdict(Verdict verdict, long stampMs);
+    void appendVerdict(FraudVerdict verdict, long stampMs);
 
     /** The id's click, if the id had a valid attempt stamped at most the horizon before {@code stampMs}. */
     @Nullable

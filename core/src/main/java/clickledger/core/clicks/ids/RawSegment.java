@@ -1,7 +1,7 @@
 package clickledger.core.clicks.ids;
 
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 
 /** A rolled segment's attempts and verdicts as they arrived, with no trace of any decision. Safe for any thread. */
 public interface RawSegment {
@@ -17,7 +17,7 @@ public interface RawSegment {
             }
         }
 
-        void verdict(long position, long stampMs, Verdict verdict);
+        void verdict(long position, long stampMs, FraudVerdict verdict);
     }
 
     SegmentInfo info();

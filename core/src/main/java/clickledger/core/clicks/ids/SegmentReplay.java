@@ -3,7 +3,7 @@ package clickledger.core.clicks.ids;
 import clickledger.blocks.AttemptPacker;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,7 +45,7 @@ public final class SegmentReplay implements RawSegment.Visitor {
     }
 
     @Override
-    public void verdict(long position, long stampMs, Verdict verdict) {
+    public void verdict(long position, long stampMs, FraudVerdict verdict) {
         verdicts.add(new VerdictRow(position, stampMs, verdict));
     }
 

@@ -2,8 +2,8 @@ package clickledger.core.clicks.requests;
 
 import clickledger.core.io.Format;
 import clickledger.core.io.Packed;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.RuleVerdictIds;
-import clickledger.core.model.Verdict;
 import clickledger.core.model.VerdictRows;
 import clickledger.core.replica.Request;
 import clickledger.core.replica.Ticketed;
@@ -20,19 +20,19 @@ import java.util.List;
  */
 @Format("click.store-verdicts")
 public record StoreVerdicts(
-        List<Verdict> verdicts,
+        List<FraudVerdict> verdicts,
         List<Integer> onlyIfFound,
         boolean onlyIfNew,
         @JsonIgnore long ticket) implements Request<Stored>, Ticketed, Packed {
-    public StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew) {
+    public StoreVerdicts(List<FraudVerdict> verdicts, List<Integer> onlyIfFound, boolean onlyIfNew) {
         this(verdicts, onlyIfFound, onlyIfNew, NONE);
     }
 
-    public StoreVerdicts(List<Verdict> verdicts, List<Integer> onlyIfFound) {
+    public StoreVerdicts(List<FraudVerdict> verdicts, List<Integer> onlyIfFound) {
         this(verdicts, onlyIfFound, false);
     }
 
-    public StoreVerdicts(List<Verdict> verdicts) {
+    public StoreVerdicts(List<FraudVerdict> verdicts) {
         this(verdicts, List.of());
     }
 
@@ -41,8 +41,10 @@ public record StoreVerdicts(
     }
 
     /** Whether this one may not be stored ahead of its void, which a rule would then count and give in vain. */
-    public boolean needsRulesVoid(Verdict verdict) {
-        return !onlyIfNew && verdict.action() == Verdict.Action.RETRACT && RuleVerdictIds.isOne(verdict.verdictId());
+    public boolean needsRulesVoid(FraudVerdict verdict) {
+        return !onlyIfNew
+                && verdict.action() == FraudVerdict.Action.RETRACT
+                && RuleVerdictIds.isOne(verdict.verdictId());
     }
 
     public boolean mayFindNoVoid() {
@@ -64,7 +66,7 @@ public record StoreVerdicts(
     @Override
     public long contentHash() {
         long hash = 0;
-        for (Verdict verdict : verdicts) {
+        for (FraudVerdict verdict : verdicts) {
             hash = 31 * (31 * hash + verdict.clickId().hashCode())
                     + verdict.verdictId().hashCode();
         }

@@ -13,8 +13,8 @@ import clickledger.core.clicks.verdicts.VerdictKey;
 import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -295,7 +295,7 @@ public final class IdResend implements IdHistory.Seeker {
     private Set<String> planVerdicts(Plan plan, IdOutcome whole, @Nullable Map<Charge, Long> timesMs, long nowMs) {
         Set<String> leftWaiting = new HashSet<>();
         lost.forEach((place, row) -> {
-            Verdict verdict = row.verdict();
+            FraudVerdict verdict = row.verdict();
             if (verdict == null || !isNeeded(row, whole)) {
                 return;
             }
@@ -316,7 +316,7 @@ public final class IdResend implements IdHistory.Seeker {
 
     /** False for a verdict that only met an earlier one with its key, or whose like the shard has. */
     private boolean isNeeded(StampedRow row, IdOutcome whole) {
-        Verdict verdict = Objects.requireNonNull(row.verdict());
+        FraudVerdict verdict = Objects.requireNonNull(row.verdict());
         return switch (whole.statusOf(row)) {
             case DUPLICATE, UNMATCHED, OTHER_TIME, OTHER_ADVERTISER -> false;
             default ->
@@ -328,8 +328,8 @@ public final class IdResend implements IdHistory.Seeker {
         };
     }
 
-    private static Verdict withTime(long eventTimeMs, Verdict verdict) {
-        return new Verdict(
+    private static FraudVerdict withTime(long eventTimeMs, FraudVerdict verdict) {
+        return new FraudVerdict(
                 verdict.verdictId(),
                 verdict.clickId(),
                 verdict.action(),

@@ -1,7 +1,7 @@
 package clickledger.core.clicks.resend;
 
 import clickledger.core.clicks.verdicts.Verdicts;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,13 +31,13 @@ final class MissedVoids {
 
     /** It takes each id's rows in their order. */
     Fate fateOf(ResendStories.Row row) {
-        Verdict verdict = row.lost().verdict();
+        FraudVerdict verdict = row.lost().verdict();
         if (verdict == null) {
             return Fate.REPLAYED;
         }
         Key key = new Key(verdict.clickId(), verdict.verdictId());
         Verdicts.Rehearsal id = stored.of(verdict.clickId());
-        if (verdict.action() == Verdict.Action.VOID) {
+        if (verdict.action() == FraudVerdict.Action.VOID) {
             Fate fate = voids.merge(key, ofVoid(row, verdict, id), BinaryOperator.minBy(Comparator.naturalOrder()));
             return fate == Fate.LISTED && id.holdsKey(verdict) ? Fate.KNOWN : fate;
         }
@@ -49,7 +49,7 @@ final class MissedVoids {
         return id.holdsRetraction(verdict) ? Fate.KNOWN : Fate.LISTED;
     }
 
-    private static Fate ofVoid(ResendStories.Row row, Verdict verdict, Verdicts.Rehearsal id) {
+    private static Fate ofVoid(ResendStories.Row row, FraudVerdict verdict, Verdicts.Rehearsal id) {
         return id.hasMissedAfter(verdict, row.committed() ? row.lost().stampMs() : Long.MIN_VALUE)
                 ? Fate.LISTED
                 : Fate.REPLAYED;

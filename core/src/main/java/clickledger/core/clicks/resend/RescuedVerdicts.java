@@ -2,7 +2,7 @@ package clickledger.core.clicks.resend;
 
 import clickledger.core.clicks.requests.Stored;
 import clickledger.core.io.Format;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Request;
 import java.util.List;
 
@@ -14,5 +14,5 @@ import java.util.List;
 @Format(value = "click.rescued-verdicts", since = 2)
 public record RescuedVerdicts(List<Row> rows, boolean committed) implements Request<Stored> {
     /** A verdict, and the stamp that it had. */
-    public record Row(Verdict verdict, long stampMs) {}
+    public record Row(FraudVerdict verdict, long stampMs) {}
 }

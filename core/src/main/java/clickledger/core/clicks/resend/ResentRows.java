@@ -12,8 +12,8 @@ import clickledger.core.clicks.verdicts.VerdictStory;
 import clickledger.core.clicks.verdicts.Verdicts;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.AttemptRows;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import clickledger.core.replica.Done;
 import clickledger.core.replica.Query;
 import clickledger.core.replica.ReplicaContext;
@@ -122,7 +122,7 @@ public final class ResentRows {
         byte[] statuses = new byte[rows];
         Arrays.fill(statuses, ItemStatus.DUPLICATE.code());
         NavigableMap<Integer, Attempt> attempts = new TreeMap<>();
-        NavigableMap<Integer, Verdict> verdicts = new TreeMap<>();
+        NavigableMap<Integer, FraudVerdict> verdicts = new TreeMap<>();
         for (IdResend.Plan plan : plans) {
             plan.listed().forEach(place -> statuses[place] = ItemStatus.AMBIGUOUS.code());
             for (Map.Entry<Integer, StampedRow> store : plan.stores().entrySet()) {

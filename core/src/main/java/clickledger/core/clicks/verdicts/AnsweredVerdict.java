@@ -1,8 +1,8 @@
 package clickledger.core.clicks.verdicts;
 
 import clickledger.core.io.Since;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param clickEventTimeMs of the click that a void took effect on
  */
 public record AnsweredVerdict(
-        Verdict verdict,
+        FraudVerdict verdict,
         long stampMs,
         long position,
         ItemStatus status,

@@ -6,7 +6,7 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -113,7 +113,7 @@ public final class BackfillLineage {
     }
 
     /** The clicks that a void may name at this stamp. */
-    public List<Candidate> candidates(Verdict verdict, long stampMs) {
+    public List<Candidate> candidates(FraudVerdict verdict, long stampMs) {
         Long timeMs = verdict.eventTimeMs();
         List<Candidate> near = Candidate.allowed(verdict, stampMs, candidates(timeMs, stampMs));
         List<Candidate> exact = near.stream()

@@ -3,7 +3,7 @@ package clickledger.core.clicks.verdicts;
 import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.model.ClickRules;
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Candidate(Charge click, long distanceMs) {
     /** The clicks that a void names at this stamp. More than one is a tie. */
-    public static List<Charge> named(Verdict verdict, long stampMs, List<Candidate> candidates) {
+    public static List<Charge> named(FraudVerdict verdict, long stampMs, List<Candidate> candidates) {
         return nearest(allowed(verdict, stampMs, candidates));
     }
 
@@ -37,7 +37,7 @@ public record Candidate(Charge click, long distanceMs) {
     }
 
     /** Those that are young enough, and of the void's advertiser if it gives one. */
-    public static List<Candidate> allowed(Verdict verdict, long stampMs, List<Candidate> candidates) {
+    public static List<Candidate> allowed(FraudVerdict verdict, long stampMs, List<Candidate> candidates) {
         List<Candidate> allowed = new ArrayList<>(candidates.size());
         for (Candidate candidate : candidates) {
             if (mayName(stampMs, verdict.advertiserId(), candidate.click)) {

@@ -3,8 +3,8 @@ package clickledger.core.clicks.verdicts;
 import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.model.Attempt;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -78,7 +78,7 @@ public final class IdOutcome {
         return isClick ? ItemStatus.ACCEPTED : ItemStatus.DUPLICATE;
     }
 
-    private ItemStatus add(Verdict verdict, Moment now) {
+    private ItemStatus add(FraudVerdict verdict, Moment now) {
         VerdictKey key = keys.computeIfAbsent(verdict.verdictId(), id -> history.key(VerdictKey.idOf(id)));
         return history.add(key, verdict, now, lineage.candidates(verdict, now.stampMs()), VoidChanges.UNHEARD);
     }

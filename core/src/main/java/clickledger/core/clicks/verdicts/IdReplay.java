@@ -10,8 +10,8 @@ import clickledger.core.clicks.ids.Decision;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -129,7 +129,7 @@ final class IdReplay {
     }
 
     private Stream<VerdictRow> voids() {
-        return verdicts.stream().filter(row -> row.verdict().action() == Verdict.Action.VOID);
+        return verdicts.stream().filter(row -> row.verdict().action() == FraudVerdict.Action.VOID);
     }
 
     private StampRange range(long fromMs, long toMs) {
@@ -244,7 +244,7 @@ final class IdReplay {
                 known != null ? known : candidates(row),
                 VoidChanges.UNHEARD);
         boolean searched = known == null
-                && row.verdict().action() == Verdict.Action.VOID
+                && row.verdict().action() == FraudVerdict.Action.VOID
                 && (status == ItemStatus.AMBIGUOUS
                         || (key.voidPosition == row.position() && key.state != VerdictKey.State.WITHDRAWN));
         // A told void that took a kept click, or none, fares alike among fewer clicks.

@@ -4,8 +4,8 @@ import clickledger.core.clicks.ids.IdHistory;
 import clickledger.core.clicks.ids.IdHistory.ClickKey;
 import clickledger.core.clicks.ids.StoredAttempt;
 import clickledger.core.clicks.ids.VerdictRow;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ public final class Rejudging {
      */
     public List<VerdictRow> unseen(List<VerdictRow> verdicts) {
         return verdicts.stream()
-                .filter(row -> row.verdict().action() == Verdict.Action.RETRACT
+                .filter(row -> row.verdict().action() == FraudVerdict.Action.RETRACT
                         || (row.verdict().eventTimeMs() != null && !wasAccepted(row)))
                 .toList();
     }
@@ -92,25 +92,25 @@ public final class Rejudging {
 
     /** Judges the verdicts' ids by these verdicts, and by those that their histories tell. */
     public Judgement judge(List<VerdictRow> verdicts) {
-        List<Trial> trials = trials(verdicts, rows::clickOf);
-        Map<ClickKey, StoredAttempt> likely = rows.clicks(Trial.likelyClicks(trials));
-        Set<String> backfilled = Lineages.backfilledAmong(rows, Trial.idsOf(trials), now.stampMs());
+        List<HistoryTrial> trials = trials(verdicts, rows::clickOf);
+        Map<ClickKey, StoredAttempt> likely = rows.clicks(HistoryTrial.likelyClicks(trials));
+        Set<String> backfilled = Lineages.backfilledAmong(rows, HistoryTrial.idsOf(trials), now.stampMs());
         rows.sweep(
                 trials.stream()
                         .flatMap(trial -> trial.replay().seekers(likely, backfilled).stream())
                         .toList(),
                 false);
-        return Trial.conclude(trials);
+        return HistoryTrial.conclude(trials);
     }
 
     /** One for each of the verdicts' ids. They need nothing more of this moment. */
-    List<Trial> trials(List<VerdictRow> verdicts, Function<StoredAttempt, @Nullable StoredAttempt> clickOf) {
+    List<HistoryTrial> trials(List<VerdictRow> verdicts, Function<StoredAttempt, @Nullable StoredAttempt> clickOf) {
         Map<String, VerdictHistory> stored = new LinkedHashMap<>();
         verdicts.forEach(row -> stored.computeIfAbsent(row.verdict().clickId(), this::stored));
         Map<String, SortedMap<Long, VerdictRow>> byId = withTold(verdicts, stored.values());
-        List<Trial> trials = new ArrayList<>();
-        stored.forEach(
-                (id, history) -> trials.add(Trial.of(id, Objects.requireNonNull(byId.get(id)), history, now, clickOf)));
+        List<HistoryTrial> trials = new ArrayList<>();
+        stored.forEach((id, history) ->
+                trials.add(HistoryTrial.of(id, Objects.requireNonNull(byId.get(id)), history, now, clickOf)));
         return trials;
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * times and one for the attempts of the rest, so each reads a locator once. For one thread at a time, off the loop.
  */
 public final class UnseenBatch {
-    private final List<Trial> trials = new ArrayList<>();
+    private final List<HistoryTrial> trials = new ArrayList<>();
     private final List<ClickSeeker> exact = new ArrayList<>();
     private final Map<ClickKey, StoredAttempt> likely = new HashMap<>();
     private final Set<String> backfilled = new HashSet<>();
@@ -35,9 +35,9 @@ public final class UnseenBatch {
 
     /** Call it before the first step. Each id is judged as of this moment. */
     public void add(Rejudging moment, List<VerdictRow> unseen) {
-        List<Trial> added =
+        List<HistoryTrial> added =
                 moment.trials(unseen, duplicate -> requireNonNull(history).clickOf(duplicate));
-        List<ClickKey> keys = Trial.likelyClicks(added);
+        List<ClickKey> keys = HistoryTrial.likelyClicks(added);
         Map<ClickKey, StoredAttempt> backfilledClicks = moment.rows().backfilledClicks(keys);
         likely.putAll(backfilledClicks);
         keys.stream()
@@ -45,7 +45,7 @@ public final class UnseenBatch {
                 .map(ClickSeeker::new)
                 .forEach(exact::add);
         backfilled.addAll(Lineages.backfilledAmong(
-                moment.rows(), Trial.idsOf(added), moment.now().stampMs()));
+                moment.rows(), HistoryTrial.idsOf(added), moment.now().stampMs()));
         trials.addAll(added);
     }
 
@@ -67,7 +67,7 @@ public final class UnseenBatch {
 
     /** The ids whose histories may be wrong. Call it after the last step. */
     public List<String> suspects() {
-        return Trial.conclude(trials).differing().stream()
+        return HistoryTrial.conclude(trials).differing().stream()
                 .map(Rejudging.Draft::history)
                 .filter(Rejudged::showsFault)
                 .map(Rejudged::clickId)

@@ -4,8 +4,8 @@ import static clickledger.core.model.ClickRules.HORIZON_MS;
 
 import clickledger.core.clicks.verdicts.VerdictKey.State;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,14 +49,15 @@ public final class VerdictHistory {
         return keys.isEmpty() && shedMs == VerdictKey.NEVER;
     }
 
-    ItemStatus add(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
+    ItemStatus add(VerdictKey key, FraudVerdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
         return switch (verdict.action()) {
             case VOID -> addVoid(key, verdict, now, candidates, changes);
             case RETRACT -> addRetraction(key, verdict, now, changes);
         };
     }
 
-    ItemStatus addVoid(VerdictKey key, Verdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
+    ItemStatus addVoid(
+            VerdictKey key, FraudVerdict verdict, Moment now, List<Candidate> candidates, VoidChanges changes) {
         if (isHeld(key.lastVoidMs, verdict, now)) {
             return tell(now, repeatVoid(key, verdict, now.stampMs()), false);
         }
@@ -86,7 +87,7 @@ public final class VerdictHistory {
         return ItemStatus.ACCEPTED;
     }
 
-    private static ItemStatus repeatVoid(VerdictKey key, Verdict verdict, long stampMs) {
+    private static ItemStatus repeatVoid(VerdictKey key, FraudVerdict verdict, long stampMs) {
         if (isVersion1(verdict)) {
             key.lastVoidMs = stampMs;
             return ItemStatus.DUPLICATE;
@@ -105,7 +106,7 @@ public final class VerdictHistory {
         };
     }
 
-    ItemStatus addRetraction(VerdictKey key, Verdict verdict, Moment now, VoidChanges changes) {
+    ItemStatus addRetraction(VerdictKey key, FraudVerdict verdict, Moment now, VoidChanges changes) {
         boolean duplicate = isHeld(key.lastRetractionMs, verdict, now);
         key.lastRetractionMs = now.stampMs();
         if (duplicate) {
@@ -305,11 +306,11 @@ public final class VerdictHistory {
         told.removeIf(verdict -> stampMs - verdict.stored().stampMs() > KEPT_MS);
     }
 
-    private static boolean isHeld(long lastMs, Verdict verdict, Moment now) {
+    private static boolean isHeld(long lastMs, FraudVerdict verdict, Moment now) {
         return now.stampMs() - lastMs <= (isVersion1(verdict) ? ClickRules.VERDICT_REACH_MS : ClickRules.KEY_MEMORY_MS);
     }
 
-    private static boolean isVersion1(Verdict verdict) {
+    private static boolean isVersion1(FraudVerdict verdict) {
         return verdict.rulesVersion() == 1;
     }
 

@@ -11,8 +11,8 @@ import clickledger.core.io.Sha256;
 import clickledger.core.model.AttemptColumns;
 import clickledger.core.model.AttemptRows;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -94,17 +94,17 @@ public final class Verdicts {
         }
 
         /** Whether a retraction would find a void with its key, withdrawn already or not. */
-        public boolean hasVoid(Verdict retraction) {
+        public boolean hasVoid(FraudVerdict retraction) {
             return keyOf(retraction).isRetractableAt(stampMs);
         }
 
         /** Whether a void would only repeat another, or follow its retraction. */
-        public boolean holdsKey(Verdict verdict) {
+        public boolean holdsKey(FraudVerdict verdict) {
             return holdsKeyFor(verdict, 0);
         }
 
         /** The same, for so long from now. */
-        public boolean holdsKeyFor(Verdict verdict, long durationMs) {
+        public boolean holdsKeyFor(FraudVerdict verdict, long durationMs) {
             if (history().hasNoKey()) {
                 return false;
             }
@@ -113,33 +113,33 @@ public final class Verdicts {
         }
 
         /** Whether a retraction would only repeat another. */
-        public boolean holdsRetraction(Verdict retraction) {
+        public boolean holdsRetraction(FraudVerdict retraction) {
             return keyOf(retraction).holdsRetractionAt(stampMs);
         }
 
         /** Whether a retraction that was to be stored only with its void has come before and was not stored. */
-        public boolean hasMissed(Verdict retraction) {
+        public boolean hasMissed(FraudVerdict retraction) {
             return misses.contains(missName(retraction)) || hasMissedAfter(retraction, Long.MIN_VALUE);
         }
 
         /** Whether the note of such a miss may be lost. */
-        public boolean mayHaveMissed(Verdict retraction) {
+        public boolean mayHaveMissed(FraudVerdict retraction) {
             return isNotedAfter(LOST_MISSES, Long.MIN_VALUE, stampMs)
                     || isNotedAfter(doubtName(retraction), Long.MIN_VALUE, stampMs);
         }
 
         /** Keeps that doubt for as long as the retraction is repeated, as its miss would be kept. */
-        public void assumeDoubt(Verdict retraction) {
+        public void assumeDoubt(FraudVerdict retraction) {
             misses.add(doubtName(retraction));
         }
 
         /** Whether such a miss with the verdict's key was noted with a later stamp. */
-        public boolean hasMissedAfter(Verdict verdict, long afterMs) {
+        public boolean hasMissedAfter(FraudVerdict verdict, long afterMs) {
             return isNotedAfter(missName(verdict), afterMs, stampMs);
         }
 
         /** From now on the answers are as if this miss were noted. */
-        public void assumeMiss(Verdict retraction) {
+        public void assumeMiss(FraudVerdict retraction) {
             misses.add(missName(retraction));
         }
 
@@ -154,14 +154,14 @@ public final class Verdicts {
         }
 
         /** From now on the answers are as if this verdict were stored. */
-        public void assume(Verdict verdict, List<Candidate> candidates) {
+        public void assume(FraudVerdict verdict, List<Candidate> candidates) {
             VerdictKey key = keyOf(verdict);
             waitingVoids -= history().waitsHere(key, stampMs) ? 1 : 0;
             history().add(key, verdict, new Moment(Long.MAX_VALUE, stampMs), candidates, VoidChanges.UNHEARD);
             waitingVoids += history().waitsHere(key, stampMs) ? 1 : 0;
         }
 
-        private VerdictKey keyOf(Verdict verdict) {
+        private VerdictKey keyOf(FraudVerdict verdict) {
             return key(history(), verdict, stampMs);
         }
 
@@ -200,14 +200,14 @@ public final class Verdicts {
     }
 
     /** Applies a verdict by the rules of its own version. Call {@link #commit} before the stamp moves. */
-    public ItemStatus add(Verdict verdict, Moment now, List<Candidate> candidates) {
+    public ItemStatus add(FraudVerdict verdict, Moment now, List<Candidate> candidates) {
         Open id = open(verdict.clickId(), now.stampMs());
         id.changed = true;
         return id.history.add(key(id.history, verdict, now.stampMs()), verdict, now, candidates, changes);
     }
 
     /** The click that the void with this verdict's key keeps void. Like {@link #add}, it sees what is not committed. */
-    public @Nullable Charge voidClick(Verdict verdict, long stampMs) {
+    public @Nullable Charge voidClick(FraudVerdict verdict, long stampMs) {
         VerdictKey key = key(open(verdict.clickId(), stampMs).history, verdict, stampMs);
         return key.state == VerdictKey.State.STANDING ? key.click : null;
     }
@@ -236,7 +236,7 @@ public final class Verdicts {
     }
 
     /** The id's history with the keys of these verdicts brought back, or null if it has them all. It changes nothing. */
-    public @Nullable Rejudged withKeys(String clickId, List<Verdict> verdicts, long stampMs) {
+    public @Nullable Rejudged withKeys(String clickId, List<FraudVerdict> verdicts, long stampMs) {
         VerdictHistory history = load(clickId, stampMs);
         int keys = history.keys.size();
         verdicts.forEach(verdict -> key(history, verdict, stampMs));
@@ -371,7 +371,7 @@ public final class Verdicts {
     }
 
     /** Gives on any thread the position of the void with a verdict's key, or -1. */
-    public ToLongFunction<Verdict> voidPositions(long stampMs) {
+    public ToLongFunction<FraudVerdict> voidPositions(long stampMs) {
         VerdictStore.Reader reader = store.reader();
         Function<String, VerdictHistory> load = name -> HistoryCodec.decode(reader.get(name), stampMs);
         return verdict -> {
@@ -461,12 +461,12 @@ public final class Verdicts {
     }
 
     /** Brings the verdict's key into the history: from where it was shed to, or else a new one. */
-    private VerdictKey key(VerdictHistory history, Verdict verdict, long stampMs) {
+    private VerdictKey key(VerdictHistory history, FraudVerdict verdict, long stampMs) {
         return key(history, verdict, stampMs, name -> load(name, stampMs));
     }
 
     private static VerdictKey key(
-            VerdictHistory history, Verdict verdict, long stampMs, Function<String, VerdictHistory> load) {
+            VerdictHistory history, FraudVerdict verdict, long stampMs, Function<String, VerdictHistory> load) {
         UUID keyId = VerdictKey.idOf(verdict.verdictId());
         if (!history.keys.containsKey(keyId) && stampMs - history.shedMs <= ClickRules.KEY_MEMORY_MS) {
             history.keys.putAll(load.apply(shedName(verdict.clickId(), keyId)).keys);
@@ -478,11 +478,11 @@ public final class Verdicts {
         return nameApart(keyId + clickId);
     }
 
-    private static String missName(Verdict retraction) {
+    private static String missName(FraudVerdict retraction) {
         return nameApart("missed " + VerdictKey.idOf(retraction.verdictId()) + retraction.clickId());
     }
 
-    private static String doubtName(Verdict retraction) {
+    private static String doubtName(FraudVerdict retraction) {
         return nameApart("may have " + missName(retraction));
     }
 

@@ -1,6 +1,6 @@
 package clickledger.core.clicks.verdicts;
 
-import clickledger.core.model.Verdict;
+import clickledger.core.model.FraudVerdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public record VoidStates(List<Told> told, long standing, long waiting, boolean t
     public long waitingVoids(List<AnsweredVerdict> rows) {
         return waiting
                 - rows.stream()
-                        .filter(row -> row.verdict().action() != Verdict.Action.VOID
+                        .filter(row -> row.verdict().action() != FraudVerdict.Action.VOID
                                 && told.contains(new Told(row.position(), State.WAITING)))
                         .count();
     }
@@ -37,7 +37,7 @@ public record VoidStates(List<Told> told, long standing, long waiting, boolean t
     public @Nullable State stateOf(AnsweredVerdict stored) {
         return told.stream()
                 .filter(each ->
-                        each.position() == stored.position() && stored.verdict().action() == Verdict.Action.VOID)
+                        each.position() == stored.position() && stored.verdict().action() == FraudVerdict.Action.VOID)
                 .map(Told::state)
                 .findFirst()
                 .orElse(null);

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import clickledger.core.migration.Migration;
 import clickledger.core.model.ClickRules;
+import clickledger.core.model.FraudVerdict;
 import clickledger.core.model.ItemStatus;
-import clickledger.core.model.Verdict;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,8 +83,9 @@ class HistoryCodecTest implements VoidChanges {
 
     private VerdictHistory history() {
         VerdictHistory history = new VerdictHistory();
-        Verdict timed = new Verdict("waits", "c1", Verdict.Action.VOID, null, STAMP_MS - 1000, "", 17L, null, 2);
-        Verdict timeless = new Verdict("stands", "c1", Verdict.Action.VOID, null, null, "");
+        FraudVerdict timed =
+                new FraudVerdict("waits", "c1", FraudVerdict.Action.VOID, null, STAMP_MS - 1000, "", 17L, null, 2);
+        FraudVerdict timeless = new FraudVerdict("stands", "c1", FraudVerdict.Action.VOID, null, null, "");
         VerdictKey waits = history.key(VerdictKey.idOf("waits"));
         assertThat(history.addVoid(waits, timed, new Moment(40, STAMP_MS - 9), List.of(), this))
                 .isEqualTo(ItemStatus.PENDING);
