@@ -9,7 +9,7 @@ The p99, the saturated rate, a failover and a growth show no cost, though three 
 
 ## The release against 0.4.0
 
-The commands are those of [the manual](../../docs/benchmarks.md#method). "Wait" is how long the machine's cores waited for the host's, in all. Two cases that share it ran one after the other.
+The commands are those of [the manual](figures-that-left-the-manual.md#method). "Wait" is how long the machine's cores waited for the host's, in all. Two cases that share it ran one after the other.
 
 ### At 250,000 a second, and saturated: 8327988c
 

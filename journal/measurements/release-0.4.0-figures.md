@@ -1,6 +1,6 @@
 # The figures of release 0.4.0, against its targets
 
-[The benchmarks](../../docs/benchmarks.md#method) have the commands. 0.3.0 is b8b6c0a1. Every run of clickledger and ClickHouse was exact.
+[The benchmarks](figures-that-left-the-manual.md#method) have the commands. 0.3.0 is b8b6c0a1. Every run of clickledger and ClickHouse was exact.
 
 ## Saturated
 

@@ -7,7 +7,7 @@
 1. On thirty machines grown from three: which rate stays within a p99 of 100 ms, do clicks feel the growth, and how long does a full-size day take to seal?
 2. On five: do writes and reads still feel a machine that is slow or silent?
 
-[Sizing](../../docs/sizing.md#measured-on-separate-machines) has the figures. This page has their method, targets and causes. [Later runs](growing-to-thirty.md) replace those of the growth and the seal.
+[Sizing](figures-that-left-the-manual.md#five-machines) has the figures. This page has their method, targets and causes. [Later runs](growing-to-thirty.md) replace those of the growth and the seal.
 
 ## How it was measured
 

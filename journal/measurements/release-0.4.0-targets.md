@@ -1,6 +1,6 @@
 # 0.4.0 against its targets
 
-The method is in [the benchmarks](../../docs/benchmarks.md#method), which have the same runs.
+The method is in [the benchmarks](figures-that-left-the-manual.md#method), which have the same runs.
 
 Against other systems, the target was twice ClickHouse's rate, at 1.8 µs an attempt. At 0.92 times that rate, it was **missed**.
 With other traffic, the target was 1.5 times the default's CPU. **Five replicas missed it**, and so did long ids in one round.

@@ -3,7 +3,7 @@
 The aim was that nobody feels one slow or dead machine. The mechanisms are built. **Only one target for latency was met in all three runs.**
 
 The targets are for five 4-core machines with five replicas, TLS, the routing client, 250,000 attempts and 5,000 reads a second. All figures are of such machines, on shared hosts, with exact totals.
-They are from [the release's runs](release-0.4.0-machines.md), or where marked †, from [later ones](restarts-and-replacements.md) on noisier hosts. [Sizing](../../docs/sizing.md#five-machines) has plain HTTP beside the former.
+They are from [the release's runs](release-0.4.0-machines.md), or where marked †, from [later ones](restarts-and-replacements.md) on noisier hosts. [Sizing](figures-that-left-the-manual.md#five-machines) has plain HTTP beside the former.
 
 ## Latency
 

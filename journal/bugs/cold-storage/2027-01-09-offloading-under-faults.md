@@ -34,7 +34,7 @@ Reading both copies before each deletion was weighed and left out: every replica
 
 ## Five years against 400 days
 
-The target was a node's disk and rebuild within 1.5 times. [One run](../../../docs/benchmarks.md#five-years) gave 1.05 times the files and 0.77 times the rebuild, but 3.3 times the bytes.
+The target was a node's disk and rebuild within 1.5 times. [One run](../../measurements/figures-that-left-the-manual.md#five-years) gave 1.05 times the files and 0.77 times the rebuild, but 3.3 times the bytes.
 The rebuild copied 130 to 230 small files a second on a busy disk, so its ratio is mostly noise. The bytes miss the target as measured: the scenario's recent files are tiny, while its manifests
 have their full size. By the sizing formula, the 570 MB would be added to about 1 TB. Full-size invoices, which also stay, were not measured.
 

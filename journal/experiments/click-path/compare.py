@@ -4,12 +4,14 @@
     compare.py patch                                      before the build: changes only the generator
     compare.py LABEL MILLIONS:SECONDS,... [bench's options]
 
-A step is printed as offered=confirmed p50/p99 cores CPU-an-attempt, and the compilers' share, bytes an attempt on loopback and on the disk, and freshness p99.
+A step is printed as offered=confirmed, p50/p99, cores and CPU an attempt. Then come the percent of that for the compilers (j) and the recount (r), bytes an attempt
+on loopback (n) and on the disk (d), ms a write (w), freshness p99 in s (f), and each second's rate if it fell behind.
 A step that ends in "w" warms up, and isn't printed. DATA names the folder for the data, and CORES, GENERATOR and PORT are as for run.py.
 """
 import glob, os, random, re, shutil, signal, subprocess, sys, tempfile, time
 
 env = os.environ.get
+ASIDE = "C[12] |recount"
 
 
 def read(path):
@@ -19,8 +21,7 @@ def read(path):
         return ""
 
 
-def replace(file, old, new):
-    path = "bench/src/main/java/clickledger/bench/" + file
+def replace(path, old, new):
     text = read(path)
     assert old in text, path
     open(path, "w").write(text.replace(old, new))
@@ -31,22 +32,33 @@ def cpu(path):
 
 
 def sample(pids, confirmed):
-    """Seconds, attempts, CPU seconds, bytes sent and bytes written; and the CPU seconds of each thread that is no compiler, since compilers come and go."""
-    written = int(re.search(r" vda (.*)", read("/proc/diskstats"))[1].split()[6]) * 512
-    totals = [time.time(), confirmed, sum(cpu(f"/proc/{p}") for p in pids), int(re.search(r"lo: *(\d+)", read("/proc/net/dev"))[1]), written]
-    return totals, {t: int((read(t + "/schedstat") or "0").split()[0]) / 1e9
-                    for p in pids for t in glob.glob(f"/proc/{p}/task/*") if not re.match("C[12] ", read(t + "/comm"))}
+    disk = [int(n) for n in re.search(r" vda (.*)", read("/proc/diskstats"))[1].split()]
+    steal = sum(int(line.split()[8]) for line in read("/proc/stat").splitlines()[1:11]) / 100
+    sent = int(re.search(r"lo: *(\d+)", read("/proc/net/dev"))[1])
+    threads = {(t, read(t + "/comm")): cpu(t) for p in pids for t in glob.glob(f"/proc/{p}/task/*") if re.match(ASIDE, read(t + "/comm"))}
+    return [time.time(), confirmed, sum(cpu(f"/proc/{p}") for p in pids), sent, disk[6] * 512, disk[4], disk[7], steal], threads
+
+
+def spent(samples, names):
+    """These threads come and go, so each counts until it was last seen."""
+    last = {thread: used for _, threads in samples for thread, used in threads.items() if re.match(names, thread[1])}
+    return sum(max(0, used - samples[0][1].get(thread, 0)) for thread, used in last.items())
 
 
 def describe(offered, samples, report):
-    (before, old), (after, new) = samples[0], samples[-1]
-    seconds, n, used, sent, written = (a - b for a, b in zip(after, before))
-    compilers = 100 - 100 * sum(s - old.get(t, 0) for t, s in new.items()) / used
+    totals = [each for each, _ in samples]
+    seconds, n, used, sent, written, writes, write_ms, steal = (a - b for a, b in zip(totals[-1], totals[0]))
+    n = max(n, 1)
     times = re.search(r"confirmation +p50 +([\d.]+) +p99 +([\d.]+)", report)
     fresh = re.search(r"freshness .*?p99 +([\d.]+)", report)
-    n = max(n, 1)
-    return (f"{offered}={n / seconds / 1e6:.3g} " + (f"{float(times[1]):.0f}/{float(times[2]):.0f}" if times else "-")
-            + f" {used / seconds:.2f}c {used / n * 1e6:.2f}us j{compilers:.0f} n{sent / n:.0f} d{written / n:.0f}" + (f" f{float(fresh[1]) / 1e3:.0f}" if fresh else ""))
+    words = [f"{offered}={n / seconds / 1e6:.3g}", f"{float(times[1]):.0f}/{float(times[2]):.0f}" if times else "-", f"{used / seconds:.2f}c {used / n * 1e6:.2f}us",
+             f"j{100 * spent(samples, 'C[12] ') / used:.0f} r{100 * spent(samples, 'recount') / used:.0f}",
+             f"n{sent / n:.0f} d{written / n:.0f} w{write_ms / max(1, writes):.1f}"]
+    words += [f"f{float(fresh[1]) / 1e3:.0f}"] if fresh else []
+    words += [f"steal{steal / seconds:.1f}"] * (steal / seconds > 0.1) + ["READS FAILED"] * ("reads failed" in report)
+    if n / seconds < 0.95e6 * float(offered):
+        words.append("[" + " ".join(f"{(b[1] - a[1]) / (b[0] - a[0]) / 1e6:.1f}" for a, b in zip(totals, totals[1:])) + "]")
+    return " ".join(words)
 
 
 def main(label, plan, *more):
@@ -85,8 +97,14 @@ def main(label, plan, *more):
 
 
 if sys.argv[1:] == ["patch"]:
-    replace("rig/BenchWatch.java", "Duration.ofSeconds(5)", 'Duration.ofSeconds(System.getenv("STEPS") == null ? 5 : 1)')
-    replace("traffic/Scenario.java", 'List.of(new Stretch("steady", ms, peak, mix));', """{
+    # A heap that grows under a backlog lengthens the generator's pauses.
+    launcher = re.sub(r" -XX:MaxRAMPercentage=\d+", "", read("clickledger"))
+    launcher, found = re.subn(r"-XX:InitialRAMPercentage=\d+", "-XX:InitialRAMPercentage=8 -XX:MaxRAMPercentage=8", launcher)
+    assert found
+    open("clickledger", "w").write(launcher)
+    source = "bench/src/main/java/clickledger/bench/"
+    replace(source + "rig/BenchWatch.java", "Duration.ofSeconds(5)", 'Duration.ofSeconds(System.getenv("STEPS") == null ? 5 : 1)')
+    replace(source + "traffic/Scenario.java", 'List.of(new Stretch("steady", ms, peak, mix));', """{
         if (System.getenv("STEPS") == null) yield List.of(new Stretch("steady", ms, peak, mix));
         var steps = new java.util.ArrayList<Stretch>();
         for (String step : System.getenv("STEPS").split(",")) {
