@@ -1,6 +1,6 @@
 # Figures that have left the manual
 
-The manual has only the figures of [release 0.5.0](../../docs/release-0.5.0-figures.md). These tables of earlier builds were in it until then, and some are nowhere else.
+The manual has only the figures of [release 0.5.0](release-0.5.0-figures.md). These tables of earlier builds were in it until then, and some are nowhere else.
 Unless a section says otherwise, three nodes shared 10 cores of one machine, and a cell lists every run.
 
 ## The click path before the release
@@ -197,7 +197,7 @@ The backfill is `python3 journal/experiments/job_under_load.py backfill NEW_DIR 
 
 ## Five machines
 
-These are [of 0.4.0](../../docs/release-0.4.0-machines.md), on 4-core virtual machines with TLS. Times are p99s in ms.
+These are [of 0.4.0](release-0.4.0-machines.md), on 4-core virtual machines with TLS. Times are p99s in ms.
 
 Five replicas, 250,000 attempts/s and 5,000 reads/s, on three sets of machines. A run is 20 s, from 5 s after a machine turns slow. The last four rows take 60, 60, 60 and 100 s.
 
