@@ -54,7 +54,7 @@ class FixtureTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.1", "0.4.0", "0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
+    @ValueSource(strings = {"0.5.0", "0.4.1", "0.4.0", "0.3.0", "format-1", "0.2.0", "0.1.0-then-0.2.0"})
     void aDataDirectoryOfAnyReleaseOpensAndGoesOn(String release) throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack(release), NOW)) {
             assertTheSealedDayIsUnchanged(cluster);
@@ -249,6 +249,43 @@ class FixtureTest {
     }
 
     @Test
+    void aKilledClusterOfFormatVersion5KeepsItsBudgetsAndTheirSeal() throws IOException {
+        try (ManualCluster cluster = new ManualCluster(unpack("0.5.0-budgeted"), NOW)) {
+            clickledger("status --wait --dir", folder).succeeded();
+            for (String prefix : List.of("first", "second", "tail", "after")) {
+                assertThat(duplicates(cluster, prefix, 300)).as(prefix).isEqualTo(300);
+            }
+            assertTheSealedDayIsUnchanged(cluster);
+            assertThat(whoami(cluster, "planner")).isEqualTo(200);
+            // The campaign that only the logs have begins with the next minute.
+            cluster.setClock(NOW.plusSeconds(120));
+            assertThat(duplicates(cluster, "lost", 60)).isZero();
+            cluster.store("/v1/verdicts", List.of(verdict("v", "first-3", "retract")));
+
+            // Second, less its void one; tail; after; lost; one reinstated from before.
+            assertTheOpenDayBills(cluster, 599 + 300 + 300 + 60 + 1);
+            assertThat(overdeliveryOfTheOpenDay(cluster))
+                    .containsExactly(
+                            "1 " + (COST_MICROS + 419 * COST_MICROS - 2_000_000),
+                            "2 " + 4 * COST_MICROS,
+                            "3 " + (20 * COST_MICROS - 100_000));
+            assertTheRollsStayedWhereTheyWere(cluster, folder.resolve("export"));
+        }
+    }
+
+    @Test
+    void aBackupWithBudgetsIsRestored() throws IOException {
+        unpack("0.5.0-budgeted");
+
+        try (ManualCluster cluster = restore(NOW)) {
+            assertTheSealedDayIsUnchanged(cluster);
+            assertTheOpenDayBills(cluster, 600);
+            assertThat(overdeliveryOfTheOpenDay(cluster))
+                    .containsExactly("1 " + (200 * COST_MICROS - 2_000_000), "2 " + COST_MICROS);
+        }
+    }
+
+    @Test
     void aKilledClusterOfFormatVersion1LeavesThatVersionAndDropsItsUncommittedVoid() throws IOException {
         try (ManualCluster cluster = new ManualCluster(unpack("format-1-undone"), NOW)) {
             clickledger("status --wait --dir", folder).succeeded();
@@ -412,6 +449,13 @@ class FixtureTest {
 
     private static String creditsOfTheOpenDay(ManualCluster cluster) {
         return row(cluster.node(1).read("/v1/periods/2027-01-06"), "credit_count", "credits_micros");
+    }
+
+    private static List<String> overdeliveryOfTheOpenDay(ManualCluster cluster) {
+        return cluster.node(1).read("/v1/periods/2027-01-06/invoices").required("invoices").values().stream()
+                .filter(invoice -> invoice.has("overdelivery_micros"))
+                .map(invoice -> row(invoice, "advertiser_id", "overdelivery_micros"))
+                .toList();
     }
 
     private static Map<Path, String> contentsOf(Path directory) throws IOException {

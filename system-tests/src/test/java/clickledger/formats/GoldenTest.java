@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class GoldenTest {
     /** The newest version that a release has shipped. Its file, and those before it, never change. */
-    private static final int RELEASED = 4;
+    private static final int RELEASED = 5;
 
     /** Messages that were stored nowhere, and that no release which serves beside this one sends. */
     private static final Set<String> RETIRED = Set.of("click.store-attempts");

@@ -50,6 +50,14 @@ class SavedTableTest {
         checked.checkAllIds();
     }
 
+    /** A later release loads what 0.5.0 saved. So if these bytes change, {@link StripeFile} needs another version. */
+    @Test
+    void itsFilesKeepTheirBytes() throws Exception {
+        appendAndSave(checked, "a");
+
+        assertThat(Arrays.hashCode(checked.files.bytes(FIRST))).isEqualTo(686_495_369);
+    }
+
     @Test
     void aStripeIsWrittenAgainOnlyOnceItLacksAnEighthOfItsIds() throws Exception {
         appendAndSave(checked, "a");

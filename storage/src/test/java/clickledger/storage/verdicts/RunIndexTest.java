@@ -16,6 +16,7 @@ import clickledger.core.io.Wire;
 import clickledger.testkit.ManualLoop;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,19 @@ class RunIndexTest {
 
         assertThat(shard.files.listWorkingFiles("histories-")).hasSizeBetween(460, 460 + 3 * SHAPE.stripes());
         assertThat(reads).allMatch(each -> each < 4.1);
+    }
+
+    /** A later release reads what 0.5.0 built. So if these bytes change, {@link IndexFile} needs another version. */
+    @Test
+    void itsFilesKeepTheirBytes() {
+        Shard shard = new Shard(SHAPE);
+        shard.addRuns("c", 10, 50);
+
+        assertThat(shard.indexFiles().stream()
+                        .sorted()
+                        .limit(1)
+                        .map(name -> name + " " + Arrays.hashCode(shard.files.bytes(name))))
+                .containsExactly("histories-index-0-97eb2afe5d83c63.cache -790758847");
     }
 
     @Test
