@@ -9,6 +9,7 @@ import clickledger.core.clicks.ids.Repeats;
 import clickledger.core.clicks.salting.RowCounts;
 import clickledger.core.clicks.verdicts.Charge;
 import clickledger.core.clicks.verdicts.Links;
+import clickledger.core.clicks.verdicts.Lull;
 import clickledger.core.io.FormatVersion;
 import clickledger.core.io.Header;
 import clickledger.core.migration.Migration;
@@ -32,6 +33,10 @@ class ClickEntryTest {
     private static final String OF_020 = """
         027700000051d00f010102010376320363300008616e616c797374020376310363300666c3a4726d08616e616c7973740abc0f01
         0111f3200590a10f0203045107d20f0200d8040203e0c5080112010111f3200590a10f""";
+
+    private static final String VERSION_5 = """
+        10636c69636b2e6c6f672e777269746573050000005400000c000204d00f020102010376320363300008616e616c79737402037631
+        0363300666c3a4726d08616e616c7973740abc0f010111f3200590a10f880e0200a106005107d20f0200d8040203e0c50801120000""";
 
     private static final Links NO_LINKS = new Links(new TreeMap<>());
 
@@ -73,6 +78,30 @@ class ClickEntryTest {
         ClickEntry read = (ClickEntry) ClickEntry.decode(bytes);
         assertThat(read.tickets()).isEqualTo(tickets);
         assertThat(read.writes()).usingRecursiveComparison().isEqualTo(writes);
+    }
+
+    /** No fixture has these, since they take distance or millions of voids. */
+    @Test
+    void lullsAndEntriesInFlightKeepTheirBytes() {
+        Writes plain = writes(Boundaries.NONE, new EntryDigest(1, 2), NO_LINKS);
+        Writes.VerdictGroup group = plain.verdicts().getFirst();
+        List<Lull> lulls = List.of(new Lull(Lull.EVER, 900), new Lull(100, 900));
+        Writes writes = new Writes(
+                plain.boundaries(),
+                plain.digest(),
+                1000,
+                false,
+                List.of(new Writes.VerdictGroup(group.verdicts(), 990, group.found(), lulls)),
+                new long[0],
+                new IdDecisions(81, 3, 7, 1001, plain.findings().repeats(), List.of(), NO_LINKS),
+                RowCounts.NONE);
+
+        byte[] bytes = ClickEntry.encode(writes, attempts);
+
+        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(VERSION_5.replace("\n", ""));
+        assertThat(((ClickEntry) ClickEntry.decode(bytes)).writes())
+                .usingRecursiveComparison()
+                .isEqualTo(writes);
     }
 
     @Test
