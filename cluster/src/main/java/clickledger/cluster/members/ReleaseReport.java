@@ -1,7 +1,6 @@
 package clickledger.cluster.members;
 
 import clickledger.core.io.Format;
-import clickledger.core.io.FormatGate;
 import clickledger.core.replica.Request;
 import java.util.Objects;
 
@@ -24,10 +23,5 @@ public record ReleaseReport(String release, int newestFormat, int clusterFormat)
     /** Whether the node has been upgraded, and the cluster has yet to follow. */
     boolean isAhead() {
         return newestFormat > clusterFormat;
-    }
-
-    /** Whether the node can take what lies behind that gate, though the cluster may not write it yet. */
-    public boolean speaks(FormatGate gate) {
-        return gate.isOpenAt(newestFormat);
     }
 }

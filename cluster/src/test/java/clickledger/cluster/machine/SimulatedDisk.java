@@ -49,7 +49,6 @@ public final class SimulatedDisk implements Disk {
     private long freeBytes = FREE_BYTES;
     private Predicate<String> failsRead = _ -> false;
     private String hangingPath;
-    private double readErrorRate;
     private double passingErrorRate;
 
     private final Set<String> storeFolders = new HashSet<>();
@@ -68,10 +67,6 @@ public final class SimulatedDisk implements Disk {
     /** At that step from now, counted from 1, the power fails. Every call throws {@link PowerCut} until {@link #powerOn}. */
     public void cutPowerAtStep(long step) {
         stepsToPowerCut = step;
-    }
-
-    public boolean isOff() {
-        return off;
     }
 
     public void powerOn() {
@@ -109,11 +104,6 @@ public final class SimulatedDisk implements Disk {
 
     public void setFull(boolean full) {
         freeBytes = full ? 0 : FREE_BYTES;
-    }
-
-    /** The share of reads that fail with EIO, though the next may succeed. */
-    public void setReadErrorRate(double share) {
-        readErrorRate = share;
     }
 
     /** The share of reads and changes that fail without saying anything about the stored bytes. */
@@ -489,7 +479,7 @@ public final class SimulatedDisk implements Disk {
     private SimulatedFile readable(String path) throws IOException {
         mayFail();
         SimulatedFile file = existing(path);
-        if (file.unreadable || path.equals(file.unreadableAt) || failsRead.test(path) || happens(readErrorRate)) {
+        if (file.unreadable || path.equals(file.unreadableAt) || failsRead.test(path)) {
             throw new UnreadableException(path, "Input/output error");
         }
         return file;
