@@ -12,7 +12,7 @@ STAGES = [
     ("verdict", r"Verdict(?!s\.addAttempt|Store\.mayBe)|VoidLookups|EntryVoids|ReadAhead|/verdicts/Run(?!VerdictStore\.mayBe)|GapVoids|filedClick"),
     ("pqcheck", r"SegmentChecks|FileDigest|Java_com_github_luben_zstd_ZstdDecomp|HUF_decomp"),
     ("pqwrite", r"ParquetArchive\.write|ZSTD_compress"),
-    ("copy", r"FileCopier|Download|FileSource|^\[peer-(bulk|stream)|CheckpointMirror|CheckpointCopy"),
+    ("copy", r"FileCopier|FileFetch|Download|FileSource|^\[peer-(bulk|stream)|CheckpointMirror|CheckpointCopy"),
     ("scrub", r"FileCheck|Scrubber"),
     ("merge", r"PackedRunStore\.merge"),
     ("reads", r"ledger/read|ReadHandler|server/counts|server/admin|http/Dispatcher\.read|^\[query"),

@@ -4,7 +4,7 @@
 set -euo pipefail
 folder=$1 port=$2 nodes=$3 senders=$4 rate=$5
 shift 5
-send=$(dirname "$0")/Send.java
+send=$(dirname "$0")/../voids/Send.java
 trap './clickledger local down --dir "$folder" >/dev/null; rm -rf "$folder"' EXIT
 taskset -c "$nodes" ./clickledger local up --dir "$folder" --port "$port" --set purpose=test --set memory.heap=2g --set memory.ids=512m >/dev/null
 token=$(./clickledger token create edge --role ingest --dir "$folder" 2>/dev/null)

@@ -25,16 +25,7 @@ import tools.jackson.core.util.JsonRecyclerPools;
  * handed on as it was written, so that one that has been through floating point still shows it.
  */
 record JsonRows(BufferedReader text, WantedFields fields, boolean oneALine) implements RowSource {
-    private static final Set<String> LISTED = Set.of(
-            "click_id",
-            "advertiser_id",
-            "ad_id",
-            "event_time",
-            "cost_micros",
-            "source",
-            "received_at",
-            "status",
-            "void");
+    private static final Set<String> LISTED = Set.copyOf(ClickListing.COLUMNS);
 
     /** By default all threads would share one pool of buffers, for each line. */
     private static final JsonFactory PARSERS = JsonFactory.builder()

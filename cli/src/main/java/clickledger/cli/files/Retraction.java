@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@code void --retract}. For each row it reads which voids the click id has, and retracts the row's by their exact verdict ids.
  * So a late try withdraws nothing new. It need not find every void that the file ever gave: {@link LeftVoids} reports the rest.
  */
-final class Retraction implements Upload.Kind<VerdictFileRow> {
+final class Retraction implements VerdictKind<VerdictFileRow> {
     private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final String SENDERS_UNKNOWN =
             "other tokens may have sent it too, which the cluster can't tell past a click id's first "
@@ -46,16 +46,6 @@ final class Retraction implements Upload.Kind<VerdictFileRow> {
     @Override
     public void start(ClickLedgerClient client, Output output) {
         sender = VerdictFiles.senderOf(client);
-    }
-
-    @Override
-    public List<String> requiredColumns() {
-        return VerdictFiles.REQUIRED_COLUMNS;
-    }
-
-    @Override
-    public List<String> optionalColumns() {
-        return VerdictFiles.OPTIONAL_COLUMNS;
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each row as the verdict that it is. A row that is stored but does nothing is no success. */
-final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
+final class VerdictUpload implements VerdictKind<VerdictUpload.Item> {
     /** {@code retractionsAbove} counts the earlier rows that retract its verdict. */
     record Item(
             @JsonUnwrapped VerdictFileRow row, @JsonIgnore int retractionsAbove) {}
@@ -31,16 +31,6 @@ final class VerdictUpload implements Upload.Kind<VerdictUpload.Item> {
     VerdictUpload(VerdictFiles files, VoidListings listings) {
         this.files = files;
         this.listings = listings;
-    }
-
-    @Override
-    public List<String> requiredColumns() {
-        return VerdictFiles.REQUIRED_COLUMNS;
-    }
-
-    @Override
-    public List<String> optionalColumns() {
-        return VerdictFiles.OPTIONAL_COLUMNS;
     }
 
     @Override

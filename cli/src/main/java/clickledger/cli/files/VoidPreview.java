@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Finds the click that each row of a file of voids names, and adds up what would be credited. It sends no verdict. */
-final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
+final class VoidPreview implements VerdictKind<VoidPreview.Item> {
     private static final Outcome VOIDS = new Outcome(Outcome.Status.ACCEPTED, null, null);
     private static final Outcome NO_EFFECT = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final Outcome UNMATCHED =
@@ -61,16 +61,6 @@ final class VoidPreview implements Upload.Kind<VoidPreview.Item> {
     VoidPreview(VerdictFiles files, VoidListings listings) {
         sending = new VerdictUpload(files, listings);
         this.listings = listings;
-    }
-
-    @Override
-    public List<String> requiredColumns() {
-        return VerdictFiles.REQUIRED_COLUMNS;
-    }
-
-    @Override
-    public List<String> optionalColumns() {
-        return VerdictFiles.OPTIONAL_COLUMNS;
     }
 
     @Override

@@ -8,6 +8,7 @@ import clickledger.cli.api.Output;
 import clickledger.cli.api.Progress;
 import clickledger.cli.billing.ColumnPages;
 import clickledger.cli.billing.QueryString;
+import clickledger.cli.files.ClickListing;
 import clickledger.client.ClickLedgerClient;
 import clickledger.server.fraud.RawClickColumns;
 import clickledger.server.fraud.RawClickRoutes.RawClick;
@@ -28,17 +29,6 @@ import picocli.CommandLine.Parameters;
         description = "Print an ad's raw clicks and their duplicates, as CSV or with --json as NDJSON.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClicksCommand implements Callable<Integer> {
-    private static final List<String> COLUMNS = List.of(
-            "click_id",
-            "advertiser_id",
-            "ad_id",
-            "event_time",
-            "cost_micros",
-            "source",
-            "received_at",
-            "status",
-            "void");
-
     @Parameters(index = "0", paramLabel = "ADVERTISER", description = "The advertiser's id.")
     private String advertiser;
 
@@ -72,7 +62,7 @@ public final class ClicksCommand implements Callable<Integer> {
                     print(Json.writeLines(clicks));
                 } else {
                     if (isFirst) {
-                        print(Csv.guardedRows(List.of(COLUMNS)));
+                        print(Csv.guardedRows(List.of(ClickListing.COLUMNS)));
                     }
                     print(Csv.guardedRows(
                             clicks.stream().map(ClicksCommand::row).toList()));
