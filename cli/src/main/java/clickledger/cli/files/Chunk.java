@@ -1,6 +1,6 @@
 package clickledger.cli.files;
 
-import clickledger.cli.files.Upload.Sent;
+import clickledger.cli.files.Settlement.Sent;
 import clickledger.client.Outcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;

@@ -2,16 +2,13 @@ package clickledger.cli.files;
 
 import clickledger.cli.api.ClusterOptions;
 import clickledger.cli.api.Output;
-import clickledger.cli.api.Progress;
+import clickledger.cli.files.Settlement.Sent;
 import clickledger.client.ClickLedgerClient;
 import clickledger.client.Outcome;
 import clickledger.core.replica.Refusal;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,7 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the rows of files, shows progress, and reports each bad row by file and line, in the order of the lines, unless it waits for rows far below. */
+/** Reads the rows of files and sends them. The {@link Settlement} takes their outcomes. */
 final class Upload<T> {
     /** What the rows are. */
     interface Kind<T> {
@@ -114,30 +111,10 @@ final class Upload<T> {
         }
     }
 
-    record Sent<T>(
-            Path file,
-            long line,
-            @Nullable T item,
-            @Nullable String currencyColumn,
-            CompletableFuture<Outcome> outcome) {
-        static <T> Sent<T> bad(Path file, long line, String problem) {
-            return new Sent<>(file, line, null, null, CompletableFuture.completedFuture(invalid(problem)));
-        }
-
-        /** The cluster knows the currency only by the name that it was sent under. */
-        String inItsOwnTerms(String problem) {
-            return currencyColumn == null || !problem.startsWith("currency is ")
-                    ? problem
-                    : currencyColumn + problem.substring("currency".length()) + InputRow.HOW_TO_STATE_CURRENCY;
-        }
-    }
-
     private record LeftOut(long firstLine, long rows) {}
 
-    private static final int MAX_UNSETTLED = 50_000;
     private static final int MAX_REFUSED_NAMES = 1000;
-    private static final int ROWS_A_PROGRESS = 100;
-    private static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
+    static final Outcome DUPLICATE = new Outcome(Outcome.Status.DUPLICATE, null, null);
     private static final CompletableFuture<Outcome> UNSENT =
             CompletableFuture.completedFuture(new Outcome(Outcome.Status.ACCEPTED, null, null));
 
@@ -146,20 +123,11 @@ final class Upload<T> {
     private final @Nullable UnknownColumns unknown;
     private final Times times;
     private final Output output;
-    private final Deque<Sent<T>> unsettled = new ArrayDeque<>();
-
-    private final Deque<Chunk<T>> unsettledChunks = new ArrayDeque<>();
-
-    /** Failures that a row below may yet explain. */
-    private final Deque<Sent<T>> doubtful = new ArrayDeque<>();
+    private final Settlement<T> settlement;
 
     /** Of the present file, by cause. */
     private final Map<String, LeftOut> leftOut = new LinkedHashMap<>();
 
-    private final Map<Outcome.Status, Long> counts = new EnumMap<>(Outcome.Status.class);
-    private long rows;
-    private long reported;
-    private final Progress progress;
     private Supplier<String> position = () -> "";
 
     Upload(Kind<T> kind, FileOptions options, Output output) {
@@ -168,7 +136,7 @@ final class Upload<T> {
         this.unknown = kind.unknownColumns();
         this.times = new Times(options.timeFormat, options.zone);
         this.output = output;
-        progress = output.progressOf("rows");
+        settlement = new Settlement<>(kind, output, () -> position.get());
     }
 
     static Outcome invalid(String problem) {
@@ -188,18 +156,18 @@ final class Upload<T> {
                 send(file, surveys.get(file), client);
             }
             if (client != null) {
-                kind.conclude(client, summary(), output);
+                kind.conclude(client, settlement.summary(), output);
             }
         } catch (CompletionException e) {
             throw new IOException(Refusal.unwrap(e).getMessage(), e);
         }
-        Summary summary = summary();
+        Summary summary = settlement.summary();
         if (summary.bad() + summary.unconfirmed() > 0) {
-            throw new IOException(summary.bad() + " of " + rows + " rows are bad and " + summary.unconfirmed()
+            throw new IOException(summary.bad() + " of " + summary.rows() + " rows are bad and " + summary.unconfirmed()
                     + " unconfirmed; it is safe to send the whole file again");
         }
         if (summary.pending() > 0) {
-            throw new IOException(summary.pending() + " of " + rows + " rows have had no effect so far");
+            throw new IOException(summary.pending() + " of " + summary.rows() + " rows have had no effect so far");
         }
     }
 
@@ -263,13 +231,13 @@ final class Upload<T> {
                 }
             }
         } catch (IOException | UnknownFieldMet e) {
-            settle(0);
+            settlement.awaitAll();
             if (e instanceof FileSystemException named) {
                 throw named;
             }
             throw new IOException(file + ": " + e.getMessage(), e);
         }
-        settle(0);
+        settlement.awaitAll();
         leftOut.forEach((why, left) -> output.progress(
                 "%s: %,d rows were not sent, the first on line %d: %s", file, left.rows, left.firstLine, why));
         leftOut.clear();
@@ -281,11 +249,9 @@ final class Upload<T> {
         if (remark != null) {
             output.progress("%s: %s", chunk.file, remark);
         }
-        chunk.notes.forEach(note -> tell(chunk.file, note.line(), note.text()));
+        chunk.notes.forEach(note -> settlement.tell(chunk.file, note.line(), note.text()));
         chunk.send();
-        rows += chunk.size();
-        unsettledChunks.add(chunk);
-        settle(MAX_UNSETTLED);
+        settlement.add(chunk);
     }
 
     /** Takes the rows of one file. */
@@ -335,7 +301,7 @@ final class Upload<T> {
                 if (flaw != null) {
                     throw new BadRow(flaw);
                 }
-                add(new Sent<>(file, line, item, kind.currencyColumn(row), submit(client, line, item)));
+                settlement.add(new Sent<>(file, line, item, kind.currencyColumn(row), submit(client, line, item)));
             } catch (BadRow | IllegalArgumentException bad) {
                 badRow(line, String.valueOf(bad.getMessage()));
             }
@@ -343,12 +309,12 @@ final class Upload<T> {
 
         @Override
         public void badRow(long line, String problem) {
-            add(Sent.bad(file, line, problem));
+            settlement.add(Sent.bad(file, line, problem));
         }
 
         @Override
         public void note(long line, String remark) {
-            tell(file, line, remark);
+            settlement.tell(file, line, remark);
         }
 
         @Override
@@ -373,75 +339,5 @@ final class Upload<T> {
         }
         output.printJson(item);
         return UNSENT;
-    }
-
-    private void add(Sent<T> sent) {
-        rows++;
-        unsettled.add(sent);
-        settle(MAX_UNSETTLED);
-    }
-
-    /** Takes the outcomes that have come, and waits for more until no more than so many are left. */
-    private void settle(int leave) {
-        while (!unsettledChunks.isEmpty()
-                && (rows - reported > leave
-                        || leave == 0
-                        || unsettledChunks.getFirst().isDone())) {
-            unsettledChunks.removeFirst().forEach(this::report);
-        }
-        while (doubtful.size() > leave) {
-            report(doubtful.removeFirst());
-        }
-        while (unsettled.size() > leave || (!unsettled.isEmpty() && isKnown(unsettled.getFirst()))) {
-            Sent<T> sent = unsettled.removeFirst();
-            if (kind.mayBeRepeat(sent.outcome().join())) {
-                doubtful.add(sent);
-            } else {
-                report(sent);
-            }
-            while (doubtful.size() > leave) {
-                report(doubtful.removeFirst());
-            }
-        }
-    }
-
-    private void report(Sent<T> sent) {
-        Outcome outcome = sent.outcome().join();
-        if (sent.item() != null && kind.mayBeRepeat(outcome) && kind.isRepeat(sent.item())) {
-            outcome = DUPLICATE;
-        }
-        if (sent.item() != null) {
-            outcome = kind.settle(sent.item(), outcome);
-        }
-        counts.merge(outcome.status(), 1L, Long::sum);
-        if (!outcome.confirmed() || outcome.status() == Outcome.Status.PENDING) {
-            String problem = outcome.detail() == null ? String.valueOf(outcome.code()) : outcome.detail();
-            tell(sent.file(), sent.line(), sent.inItsOwnTerms(problem));
-        }
-        if (++reported % ROWS_A_PROGRESS == 0) {
-            progress.add(ROWS_A_PROGRESS, position.get() + ", " + count(Outcome.Status.REJECTED) + " bad");
-        }
-    }
-
-    private void tell(Path file, long line, String text) {
-        output.progress("%s:%d: %s", file, line, text.replaceAll("[\\p{Cc}\\p{Cf}]", "?"));
-    }
-
-    private boolean isKnown(Sent<T> sent) {
-        return sent.outcome().isDone() && !kind.mayBeRepeat(sent.outcome().join());
-    }
-
-    private long count(Outcome.Status status) {
-        return counts.getOrDefault(status, 0L);
-    }
-
-    private Summary summary() {
-        return new Summary(
-                rows,
-                count(Outcome.Status.ACCEPTED),
-                count(Outcome.Status.DUPLICATE),
-                count(Outcome.Status.PENDING),
-                count(Outcome.Status.REJECTED),
-                count(Outcome.Status.RETRY));
     }
 }
