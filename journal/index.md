@@ -5,6 +5,7 @@
 - [One fault sends one page](decisions/one-fault-one-page.md)
 - [The main job, and why it needs a cluster](decisions/main-job.md)
 - [What research on revisions taught us](decisions/revisions-research.md)
+- [The packages of a click shard, and one name for each class](decisions/packages-and-names.md)
 - [The size of the source against 0.3.0](measurements/source-size.md)
 
 ## Taking clicks
