@@ -216,7 +216,7 @@ class OffloadTest {
         for (int node = 1; node <= 3; node++) {
             try (Stream<Path> cached = Files.list(directory.resolve("node-" + node + "/data/offload-cache"))) {
                 for (Path entry : cached.toList()) {
-                    Files.delete(entry);
+                    Files.deleteIfExists(entry);
                 }
             }
         }

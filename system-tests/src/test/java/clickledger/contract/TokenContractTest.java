@@ -112,11 +112,13 @@ class TokenContractTest {
                             .ignoreExceptions()
                             .until(() -> cluster.node(1).get("/v1/whoami").status(), status -> status > 0))
                     .isEqualTo(401);
-            assertThat(everythingWritten()).contains("GET /v1/whoami by the revoked token admin answered 401");
+            assertThat(cluster.local().node(1).logFile())
+                    .content()
+                    .contains("GET /v1/whoami by the revoked token admin answered 401");
         }
     }
 
-    /** The nodes' logs, configuration and data. */
+    /** The nodes' logs, configuration and data. No node may run. */
     private String everythingWritten() throws IOException {
         StringBuilder all = new StringBuilder();
         try (Stream<Path> files = Files.walk(directory)) {

@@ -74,6 +74,7 @@ class LostMachinesTest {
             eventually().until(() -> Files.readString(witness.logFile()).contains("keep this disk"));
 
             assertThat(Files.readString(witness.logFile())).containsPattern("click-0 has .* later entries in its log");
+            witness.kill();
             assertThat(holdsTheLostClicks(witness.dataDir())).isTrue();
         }
     }
