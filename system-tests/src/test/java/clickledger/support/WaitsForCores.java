@@ -17,12 +17,15 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.parallel.Execution;
 
 /**
- * Starts a class, or a test of a concurrent class, only when the machine has cores for one more cluster or runs no other. A fixed
+ * Starts a class, or a test of a concurrent class, only when the machine has cores for one more cluster or runs few others. A fixed
  * number at a time would leave a quick machine idle and starve a slow one. See journal/decisions/ci-on-a-slow-machine.md.
  */
 public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallback {
     /** Three nodes and their clients. */
     private static final int CORES = 4;
+
+    /** Half of the cores' worth. A host that steals from every core fails each probe, and the suite would take hours in turn. */
+    private static final int FEWEST = Math.max(1, Runtime.getRuntime().availableProcessors() / (2 * CORES));
 
     private static final double LEAST_SHARE = 0.75;
 
@@ -59,16 +62,21 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
         if (store.get(WaitsForCores.class) != null) {
             return;
         }
+        long fromNs = System.nanoTime();
         TURN.lockInterruptibly();
         try {
-            while (RUNNING.get() > 0) {
+            while (RUNNING.get() >= FEWEST) {
                 // Tests that wait for the archive use no cores yet, and would then all start at once.
                 var _ = QuickStart.NODE;
                 if (hasCores()) {
                     break;
                 }
             }
-            System.out.println(context.getDisplayName() + " starts beside " + RUNNING.getAndIncrement() + " others");
+            System.out.printf(
+                    "%s starts beside %d others, after waiting %d s%n",
+                    context.getDisplayName(),
+                    RUNNING.getAndIncrement(),
+                    Duration.ofNanos(System.nanoTime() - fromNs).toSeconds());
         } finally {
             TURN.unlock();
         }
