@@ -23,8 +23,8 @@ In the first run of `together.py` the faults began at fixed times, so some may h
 - **DuckDB does not check a Parquet page's checksum.** In a file that had them, one flipped bit changed 62 rows' costs, and `import --dry-run` took them and exited with 0.
   Two files of one layout that were joined with `cat` gave the first one's rows alone, also with 0. `ParquetDamage` now refuses both before a row is sent, and both tests in `ParquetReadingTest` failed without it.
   It reads a file with checksums once more. A flip in a file without them can't be seen, and the manual says so.
-- **Open: a damaged `histories-index-*.cache` can restart its replica.** That happened once, for under 2 s, beside 44 times that a file was simply built again.
-  By the code, a build that merges the file fails on the search pool, whose damage makes any file a suspect, and a suspect that no checkpoint names stops the replica. `RunIndex` should catch that within the task. It has no test.
+- **A damaged `histories-index-*.cache` could restart its replica.** That happened once, for under 2 s, beside 44 times that a file was simply built again.
+  By the code, a build that merges the file fails on the search pool, whose damage makes any file a suspect, and a suspect that no checkpoint names stops the replica. It was [fixed later](../bugs/replicas/2027-01-10-damaged-cache-restarts-a-replica.md).
 - With no fault, but cores that were overloaded, `import` against 0.4.1 called about 6,700 new rows duplicates. The manual allows that for rows that it retried, and the bill was exact.
 
 Not checked: real sizes, and so a change of leader within a map's build, which is too brief here. Nor a flood beside a modest token, spend as columns, a damaged map, or a growth.

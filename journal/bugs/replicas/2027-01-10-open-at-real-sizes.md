@@ -9,4 +9,3 @@ None gave a wrong total, and none has a `@KnownIssue` test.
 | One relay at the peak | [A quarter of its region's clicks are refused](../../decisions/a-detour-is-no-overload.md#on-five-machines-again) | Probably its network |
 | Far clients in an overload | [They are starved](../../decisions/a-detour-is-no-overload.md#the-top-rate) | Near senders refill a node's room first |
 | A backfill's entry that applies at an unexpected position or stamp | [Over a second among 500 million ids](../../decisions/backfill-at-real-size.md), by what a request cost without maps | Every replica then searches on its loop, and a follower has no maps. A cure needs a gate |
-| A damaged `histories-index-*.cache` | [Its replica restarted once](../../measurements/2027-01-10-check-of-files-maps-and-columns.md#what-was-found) | A build that meets the damage makes the file a suspect, and no checkpoint names it |

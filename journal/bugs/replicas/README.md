@@ -1,5 +1,6 @@
 # Bugs: replicas, disks and the network
 
+- [A damaged index of histories restarted its replica](2027-01-10-damaged-cache-restarts-a-replica.md)
 - [K157, bad links and far senders: open on real networks and at real sizes](2027-01-10-open-at-real-sizes.md)
 - [A container's uptime made restarts count as reboots](2027-01-10-uptime-under-lxcfs.md)
 - [How each admitted limit ended](2027-01-07-admitted-limits.md)

@@ -16,6 +16,7 @@ public final class ManualLoop implements Loop {
             new PriorityQueue<>(Comparator.comparingLong(Task::atMs).thenComparingLong(Task::order));
     private final List<Runnable> held = new ArrayList<>();
     private final List<Runnable> heldQueries = new ArrayList<>();
+    private final List<Exception> failuresOffLoop = new ArrayList<>();
     private boolean holding;
     private boolean holdingQueries;
     private long searchMs;
@@ -54,6 +55,11 @@ public final class ManualLoop implements Loop {
     /** From now on each step of a search takes this long. */
     public void delaySearches(long stepMs) {
         searchMs = stepMs;
+    }
+
+    /** What background work, searches and queries have thrown. A node's loop sees that, whatever their callers do with it. */
+    public List<Exception> failuresOffLoop() {
+        return List.copyOf(failuresOffLoop);
     }
 
     @Override
@@ -103,10 +109,11 @@ public final class ManualLoop implements Loop {
         return result;
     }
 
-    private static <T> void complete(CompletableFuture<T> result, Callable<T> work) {
+    private <T> void complete(CompletableFuture<T> result, Callable<T> work) {
         try {
             result.complete(work.call());
         } catch (Exception failure) {
+            failuresOffLoop.add(failure);
             result.completeExceptionally(failure);
         }
     }

@@ -106,26 +106,42 @@ final class RunIndex {
             return;
         }
         building = build;
-        loop.whenDone(loop.search(() -> build.write(files)), (written, failure) -> {
+        loop.whenDone(loop.search(() -> write(build)), (next, failure) -> {
             building = null;
-            if (failure != null) {
+            if (failure == null) {
+                next.run();
+            } else {
                 failed(Refusal.unwrap(failure));
-                return;
             }
-            List<IndexFile> replaced = build.replaced();
-            use(current.runs(), Stream.concat(Stream.of(written), inUse().filter(file -> !replaced.contains(file))));
-            build();
         });
     }
 
-    private void failed(Throwable failure) {
-        if (!(failure instanceof DamagedFileException damage)) {
-            LOG.warn("The index of verdict histories waits for the next checkpoint: {}", failure.toString());
-        } else if (damage.file().startsWith(IndexFile.PREFIX)) {
-            drop(damage);
-        } else {
+    /**
+     * Off the loop, and gives what the loop does next. Work that fails for a damaged file has that file repaired, which for one that is in no
+     * checkpoint means a restart.
+     */
+    private Runnable write(IndexBuild build) {
+        try {
+            IndexFile written = build.write(files);
+            return () -> replace(build.replaced(), written);
+        } catch (DamagedFileException damage) {
+            if (!damage.file().startsWith(IndexFile.PREFIX)) {
+                throw damage;
+            }
+            return () -> drop(damage);
+        }
+    }
+
+    private void replace(List<IndexFile> replaced, IndexFile written) {
+        use(current.runs(), Stream.concat(Stream.of(written), inUse().filter(file -> !replaced.contains(file))));
+        build();
+    }
+
+    private static void failed(Throwable failure) {
+        if (failure instanceof DamagedFileException damage) {
             throw damage;
         }
+        LOG.warn("The index of verdict histories waits for the next checkpoint: {}", failure.toString());
     }
 
     /** For the stripe that lacks the most runs. A single one costs no more reads than its index would. */

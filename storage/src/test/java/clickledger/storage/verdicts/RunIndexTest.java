@@ -185,6 +185,23 @@ class RunIndexTest {
                 .hasMessageContaining("histories-1-1.run");
     }
 
+    /** A node restarts the replica whose work fails for a file that is in no checkpoint. */
+    @Test
+    void aBuildThatMergesADamagedIndexFileDoesNotFail() {
+        Shard shard = new Shard(SHAPE);
+        shard.addRuns("c", 2, 500);
+        List<String> damaged = shard.indexFiles();
+        assertThat(damaged).hasSize(SHAPE.stripes());
+        damaged.forEach(name -> shard.files.bytes(name)[1500] ^= 1);
+        shard.nowMs += 6 * DAY_MS;
+
+        shard.addRuns("d", 2, 500);
+
+        assertThat(shard.loop.failuresOffLoop()).isEmpty();
+        assertThat(shard.indexFiles()).hasSize(SHAPE.stripes()).doesNotContainAnyElementsOf(damaged);
+        assertThat(shard.store.get("c1-7")).isNotNull();
+    }
+
     /** As if memory had failed before the checksums were taken. */
     @Test
     void aFileThatWasWrittenWrongIsNotKept() {
