@@ -1,5 +1,6 @@
 # Bugs: backups and restores
 
+- [A backup called old days lost that a former voter still had](2027-01-10-old-days-called-lost.md)
 - [K149, K150: a restore believed a proxy's 404, and ended at one 408](2027-01-10-k149-restore-believes-a-proxy.md)
 - [A node served from a folder that was restored for another cluster](2027-01-07-another-clusters-restore.md)
 - [A backup claimed to be complete into the future](2027-01-07-backup-claims-the-future.md)

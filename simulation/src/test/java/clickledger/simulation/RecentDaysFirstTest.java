@@ -2,7 +2,12 @@ package clickledger.simulation;
 
 import static clickledger.core.model.BillingCalendar.DAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import clickledger.cluster.backup.Backup;
+import clickledger.cluster.backup.BackupFolder;
+import clickledger.cluster.backup.BackupSource;
+import clickledger.cluster.machine.SimulatedDisk;
 import clickledger.cluster.members.Roster;
 import clickledger.cluster.members.RosterChange;
 import clickledger.core.clicks.ReadClickStatus;
@@ -18,12 +23,15 @@ import clickledger.simulation.world.Scheduler;
 import clickledger.simulation.world.SimulatedMember;
 import clickledger.simulation.world.SimulatedNode;
 import clickledger.simulation.world.World;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -192,6 +200,35 @@ class RecentDaysFirstTest {
     @Test
     void aVoterThatWasDroppedWhileAwayKeepsTheLastCopyAndGivesIt() {
         Story story = new Story(1, 4, DAYS);
+        SimulatedNode away = leaveTheLastCopyWithAFormerVoter(story);
+
+        away.start();
+
+        story.await(() -> story.replica(away).disk().checkpoint() == null);
+        assertThat(story.voters()).allMatch(node -> story.replica(node).disk().isWhole());
+        story.audit();
+    }
+
+    @Test
+    void aBackupCallsNoFileLostThatAFormerVoterMayHave() throws IOException {
+        Story story = new Story(1, 4, DAYS);
+        SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
+        BackupSource source = new SimulatedBackupSource(story.schedule, () -> story.scheduler.runFor(100));
+        Supplier<Backup> backup = () -> new Backup(source, new BackupFolder(disk), _ -> {});
+        backup.get().take(3, false);
+        disk.delete(disk.paths(".*attempts-click-0-0000000000.*").getFirst());
+        SimulatedNode away = leaveTheLastCopyWithAFormerVoter(story);
+
+        assertThatThrownBy(() -> backup.get().take(3, true))
+                .hasMessageContaining("no replica of click-0 gives attempts-click-0-0000000000");
+
+        away.start();
+        story.awaitOldFiles();
+        assertThat(backup.get().take(3, true).lostFiles()).isEmpty();
+    }
+
+    /** Gives that node, which is down. */
+    private static SimulatedNode leaveTheLastCopyWithAFormerVoter(Story story) {
         List<SimulatedNode> before = story.voters();
         SimulatedNode away = before.getFirst();
         away.kill();
@@ -210,12 +247,7 @@ class RecentDaysFirstTest {
         story.letOldFilesCome();
         story.scheduler.runFor(30_000);
         assertThat(story.voters()).noneMatch(node -> story.replica(node).disk().isWhole());
-
-        away.start();
-
-        story.await(() -> story.replica(away).disk().checkpoint() == null);
-        assertThat(story.voters()).allMatch(node -> story.replica(node).disk().isWhole());
-        story.audit();
+        return away;
     }
 
     @Test

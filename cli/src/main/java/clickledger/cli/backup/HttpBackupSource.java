@@ -54,7 +54,7 @@ public record HttpBackupSource(ClickLedgerClient client) implements BackupSource
     }
 
     @Override
-    public List<Integer> voters(ShardId shard) {
+    public List<Integer> witnesses(ShardId shard) {
         return ids(client.get(path(shard)).path("voters"));
     }
 

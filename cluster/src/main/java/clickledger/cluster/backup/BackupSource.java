@@ -23,8 +23,8 @@ public interface BackupSource {
     /** Those that serve the shard now. */
     List<Integer> nodes(ShardId shard);
 
-    /** Those that have a replica of the shard, be they up or not. None if that is unknown. */
-    List<Integer> voters(ShardId shard);
+    /** Those that must all lack a file for it to count as lost, be they up or not. With none, no file does. */
+    List<Integer> witnesses(ShardId shard);
 
     /** Nothing if the node has none, or doesn't answer. */
     Optional<Checkpoint> checkpoint(ShardId shard, int node);

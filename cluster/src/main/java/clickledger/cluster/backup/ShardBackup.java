@@ -230,10 +230,10 @@ final class ShardBackup {
 
     /** Replicas also lack a file that they have just merged into another, but then their checkpoints no longer need it. */
     private boolean isLostOnAllReplicas(NamedFile named) {
-        List<Integer> voters = without.isEmpty() ? List.of() : source.voters(files.shard());
-        return !voters.isEmpty()
-                && without.containsAll(voters)
-                && voters.stream()
+        List<Integer> witnesses = without.isEmpty() ? List.of() : source.witnesses(files.shard());
+        return !witnesses.isEmpty()
+                && without.containsAll(witnesses)
+                && witnesses.stream()
                         .allMatch(node -> source.checkpoint(files.shard(), node)
                                 .filter(own -> own.files().contains(named.listed()))
                                 .isPresent());

@@ -44,9 +44,17 @@ public abstract class ShardsBackupSource implements BackupSource {
         return repeated(() -> shards.callLeader(ShardId.CONTROL, request, TIMEOUT_MS));
     }
 
-    /** Whether that node's replica serves, and has copied its old files. */
-    public boolean hasOldFiles(ShardId shard, int node) {
-        return nodes(shard).contains(node) && !shards.lacksOldFiles(node, shard);
+    /** The voters, once one of them serves and has copied its old files. Until then a former voter may have the last copy. */
+    public static List<Integer> witnesses(Shards shards, ShardId shard) {
+        List<Integer> voters = shards.votingNodes(shard);
+        boolean isAnyWhole = shards.servingNodes(shard).stream()
+                .anyMatch(node -> voters.contains(node) && !shards.lacksOldFiles(node, shard));
+        return isAnyWhole ? voters : List.of();
+    }
+
+    /** Those that have a replica of the shard, be they up or not. None if that is unknown. */
+    public List<Integer> voters(ShardId shard) {
+        return shards.votingNodes(shard);
     }
 
     protected List<ShardId> clickShards() {
@@ -72,8 +80,8 @@ public abstract class ShardsBackupSource implements BackupSource {
     }
 
     @Override
-    public List<Integer> voters(ShardId shard) {
-        return shards.votingNodes(shard);
+    public List<Integer> witnesses(ShardId shard) {
+        return witnesses(shards, shard);
     }
 
     @Override

@@ -123,14 +123,11 @@ record ReplicaFiles(ShardsBackupSource cluster, OffloadStores stores) {
         return new Offloaded.LostFile(shard, listed).entriesFor(lost);
     }
 
-    /**
-     * No replica repairs an offloaded file, and no backup takes it. So every voter must need it, and say that it has no sound copy. While
-     * they all have yet to copy their old files, a former voter may have it.
-     */
+    /** No replica repairs an offloaded file, and no backup takes it. So every witness must need it, and say that it has no sound copy. */
     private Offloaded.LostFile requireLost(ShardId shard, FileRef file, FileRef listed) throws IOException {
-        List<Integer> voters = cluster.voters(shard);
-        if (voters.stream().noneMatch(node -> cluster.hasOldFiles(shard, node))
-                || !voters.stream()
+        List<Integer> witnesses = cluster.witnesses(shard);
+        if (witnesses.isEmpty()
+                || !witnesses.stream()
                         .allMatch(node -> lacks(shard, file, node)
                                 && cluster.checkpoint(shard, node)
                                         .filter(own -> own.files().contains(listed))

@@ -287,7 +287,7 @@ class AgedBackupTest {
                 new Class<?>[] {BackupSource.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "nodes" -> nodes;
-                    case "voters" -> voters;
+                    case "witnesses" -> voters;
                     case "checkpoint" -> Optional.of(checkpoint());
                     case "piece" -> piece((int) arguments[1], (FileRef) arguments[2]);
                     default -> throw new UnsupportedOperationException(method.getName());

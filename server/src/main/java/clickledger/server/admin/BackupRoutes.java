@@ -1,5 +1,6 @@
 package clickledger.server.admin;
 
+import clickledger.cluster.backup.ShardsBackupSource;
 import clickledger.cluster.files.RemoteReplica;
 import clickledger.cluster.net.Peers;
 import clickledger.cluster.time.ClockStatus;
@@ -37,7 +38,7 @@ public final class BackupRoutes {
 
     private final NodeServices node;
 
-    /** Of the {@code voters}, the {@code nodes} serve now. */
+    /** The {@code nodes} serve now. A file that all {@code voters} lack is lost, so none is listed until one has its old days. */
     record Holders(List<Integer> nodes, List<Integer> voters) {}
 
     record Logged(long index) {}
@@ -81,7 +82,7 @@ public final class BackupRoutes {
                                 Holders.class,
                                 call -> CompletableFuture.completedFuture(new Holders(
                                         node.shards().servingNodes(shard(call)),
-                                        node.shards().votingNodes(shard(call))))),
+                                        ShardsBackupSource.witnesses(node.shards(), shard(call))))),
                 Route.post(SHARD + "/checkpoint", "Make a shard's replicas take a checkpoint")
                         .allow(Role.BACKUP)
                         .json(
