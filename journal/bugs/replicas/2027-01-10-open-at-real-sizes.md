@@ -1,6 +1,6 @@
 # K157, bad links and far senders: open on real networks and at real sizes
 
-None gave a wrong total, and none has a `@KnownIssue` test.
+None gave a wrong total. Only the last has a `@KnownIssue` test, `BackfillWorkTest.norWhereAnEntryThatItsLeaderGaveUpComesFirst`. The others are timings under load.
 
 | bug | measured | cause |
 |---|---|---|

@@ -20,8 +20,11 @@ import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.Refusal;
 import clickledger.core.replica.SaveCheckpoint;
 import clickledger.core.time.AdvanceClock;
+import clickledger.testkit.KnownIssue;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -81,6 +84,34 @@ class BackfillWorkTest {
 
         assertThat(history.idsRead).isZero();
         assertThat(shard.netClicks()).isEqualTo(3);
+    }
+
+    @Test
+    @KnownIssue(failsWith = "ids read on the loop")
+    void norWhereAnEntryThatItsLeaderGaveUpComesFirst() {
+        shard.store(click("c"));
+        shard.advanceTo(START_MS + 3 * DAY_MS);
+        shard.settle();
+        shard.restart();
+        shard.settle();
+        Queue<byte[]> late = new ArrayDeque<>();
+        shard.consensus = entry -> {
+            late.add(entry);
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNKNOWN, "it may still commit"));
+        };
+        assertThatThrownBy(() -> shard.store(row("late"))).isInstanceOf(Refusal.class);
+        shard.consensus = null;
+        shard.settle();
+        shard.consensus = entry -> {
+            shard.consensus = null;
+            shard.apply(late.remove());
+            history.idsRead = 0;
+            return shard.propose(entry);
+        };
+
+        assertThat(shard.store(row("c"), row("new"))).containsExactly(DUPLICATE, ACCEPTED);
+
+        assertThat(history.idsRead).as("ids read on the loop").isZero();
     }
 
     @ParameterizedTest
