@@ -27,7 +27,7 @@ The features' tests stay in `storage.clicks`, where they drive a whole shard.
 
 ## Names
 
-Forty-one names stood for two to four top-level classes each, tests included. The client's public names stay, so `core` has `FraudVerdict` and
+Forty names stood for two to four top-level classes each, tests included. The client's public names stay, so `core` has `FraudVerdict` and
 `GivenCredit`. Elsewhere the test rig mostly gave way. Of the 399 files that changed, each had the same tokens as before, apart from those names and its imports.
 One test knew classes by strings: the Raft search's `Fingerprint` would have compared four fields that it must ignore. Nested classes may still share a name.
 
