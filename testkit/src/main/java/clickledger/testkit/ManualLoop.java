@@ -17,7 +17,9 @@ public final class ManualLoop implements Loop {
     private final List<Runnable> held = new ArrayList<>();
     private final List<Runnable> heldQueries = new ArrayList<>();
     private final List<Exception> failuresOffLoop = new ArrayList<>();
+    private final List<Runnable> heldPasses = new ArrayList<>();
     private boolean holding;
+    private boolean holdingPasses;
     private boolean holdingQueries;
     private long searchMs;
     private long nowMs;
@@ -40,6 +42,15 @@ public final class ManualLoop implements Loop {
         if (!hold) {
             held.forEach(this::execute);
             held.clear();
+        }
+    }
+
+    /** While true, long passes wait, as behind those of other replicas. */
+    public void holdLongPasses(boolean hold) {
+        holdingPasses = hold;
+        if (!hold) {
+            heldPasses.forEach(this::execute);
+            heldPasses.clear();
         }
     }
 
@@ -85,6 +96,16 @@ public final class ManualLoop implements Loop {
         } else {
             execute(() -> complete(result, work));
         }
+        return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> longPass(Callable<T> work) {
+        if (!holdingPasses) {
+            return background(work);
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        heldPasses.add(() -> complete(result, work));
         return result;
     }
 

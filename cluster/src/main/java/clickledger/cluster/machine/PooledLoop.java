@@ -114,6 +114,11 @@ final class PooledLoop implements ReplicaLoop, Guests.Guest {
     }
 
     @Override
+    public <T> CompletableFuture<T> longPass(Callable<T> work) {
+        return adopt(submit(workers.longPasses(), work));
+    }
+
+    @Override
     public <T> CompletableFuture<T> search(Callable<T> work) {
         return adopt(submit(workers.searches(), work));
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param replicas for the replicas' loops, at most one each
  * @param background for the replicas' own long computing and writing
+ * @param longPasses for a ledger's merges and seals. All its replicas begin those at once, which would fill {@code background}.
  * @param queries for reads that a client waits for. They are many, so that each caller can have a few to itself,
  *     and none waits long for a cold disk.
  * @param searches for the searches of history that writes need
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 record Workers(
         ExecutorService replicas,
         ExecutorService background,
+        ExecutorService longPasses,
         ExecutorService queries,
         ExecutorService searches,
         ExecutorService decoders,
@@ -32,6 +34,7 @@ record Workers(
         return new Workers(
                 NodeThreads.own(Executors.newCachedThreadPool(LoopThread.factory("replica"))),
                 bounded(named("background"), Math.max(4, cores), 65_536),
+                bounded(named("background-long"), Math.max(4, cores), 65_536),
                 bounded(forUsers("query"), Math.max(24, cores), 4096),
                 bounded(forUsers("search"), Math.max(4, cores), 4096),
                 bounded(named("decoder"), Math.max(4, cores), 65_536),
@@ -43,6 +46,7 @@ record Workers(
     public void close() {
         replicas.shutdown();
         background.shutdown();
+        longPasses.shutdown();
         queries.shutdown();
         searches.shutdown();
         decoders.shutdown();

@@ -15,7 +15,7 @@ class WorkersTest {
     private static final int MORE_THAN_THREADS = 24 + Runtime.getRuntime().availableProcessors();
 
     @Test
-    void aReplicasOwnWorkWaitsBehindNothingThatUsersAskForAndNoReadBehindSearches() {
+    void aReplicasOwnWorkWaitsBehindNoLongPassAndNothingThatUsersAskForAndNoReadBehindSearches() {
         CompletableFuture<String> end = new CompletableFuture<>();
         try (LocalMachine machine =
                 new LocalMachine(Path.of("unused"), Path.of("unused"), Path.of("unused"), InstantSource.system())) {
@@ -30,11 +30,15 @@ class WorkersTest {
                     .toList();
             IntStream.range(0, MORE_THAN_THREADS)
                     .forEach(_ -> machine.decoders().execute(end::join));
+            List<CompletableFuture<String>> passes = IntStream.range(0, MORE_THAN_THREADS)
+                    .mapToObj(_ -> loop.longPass(end::join))
+                    .toList();
             assertThat(loop.background(() -> "published")).succeedsWithin(PATIENCE);
 
             end.complete("done");
             assertThat(searches.getLast()).succeedsWithin(PATIENCE);
             assertThat(reads.getLast()).succeedsWithin(PATIENCE);
+            assertThat(passes.getLast()).succeedsWithin(PATIENCE);
             assertThat(loop.finish(() -> {})).succeedsWithin(PATIENCE);
         } finally {
             end.complete("failed");

@@ -21,6 +21,11 @@ public interface Loop extends Executor {
      */
     <T> CompletableFuture<T> background(Callable<T> work);
 
+    /** Like {@link #background}, for a pass over as much as a day's entries. It takes seconds, and no publish waits behind it. */
+    default <T> CompletableFuture<T> longPass(Callable<T> work) {
+        return background(work);
+    }
+
     /** Like {@link #background}, for work that waits for a disk and must not queue behind long computing. */
     default <T> CompletableFuture<T> blocking(Callable<T> work) {
         return background(work);

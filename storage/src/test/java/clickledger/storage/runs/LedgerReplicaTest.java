@@ -454,6 +454,25 @@ class LedgerReplicaTest {
     }
 
     @Test
+    void publishingGoesOnWhileTheSealsPassesWaitForAThread() {
+        send(cutMs(DAY), CLICK);
+        shard.loop().holdLongPasses(true);
+        CompletableFuture<?> summed = shard.replica().handle(new Sealing.SumPartitions(DAY));
+        CompletableFuture<?> closed = shard.replica().handle(new Sealing.ClosePeriod(DAY, 0));
+        for (int i = 1; i <= 100; i++) {
+            send(cutMs(DAY) + i, new Delta(17, 4211, MINUTE, DAY + 1, DeltaRows.LATE, 1, 5000));
+        }
+        assertThat(counts().windows().getFirst().total().clicks()).isEqualTo(101);
+        assertThat(summed).isNotDone();
+        assertThat(closed).isNotDone();
+
+        shard.loop().holdLongPasses(false);
+        assertThat(((Sealing.ClosedPeriod) shard.await(closed)).total().clicks())
+                .isEqualTo(1);
+        assertThat(summed).isCompleted();
+    }
+
+    @Test
     void aStatementThatACheckpointLacksIsWrittenAgain() {
         send(cutMs(DAY), CLICK);
         shard.status();

@@ -116,7 +116,7 @@ final class RunSet {
         if (runs.isEmpty()) {
             return CompletableFuture.completedFuture(saved());
         }
-        return write(runs).thenApply(run -> {
+        return context.loop().background(() -> store.merge(runs)).thenApply(run -> {
             inMemory.subList(0, runs.size()).clear();
             filed.add(new Filed(
                     run,
@@ -164,7 +164,8 @@ final class RunSet {
      */
     private CompletableFuture<?> merge(List<Filed> group, long pauseMs) {
         merging.add(group.getFirst());
-        return write(group.stream().map(Filed::run).toList()).handle((run, failure) -> {
+        List<SortedRun> runs = group.stream().map(Filed::run).toList();
+        return context.loop().longPass(() -> store.merge(runs)).handle((run, failure) -> {
             Throwable cause = failure == null ? null : Refusal.unwrap(failure);
             if (cause == null) {
                 replace(group, run);
@@ -190,10 +191,6 @@ final class RunSet {
         group.forEach(input -> replaced.add(input.run().file()));
         show(view().watermarkMs());
         startMerges();
-    }
-
-    private CompletableFuture<SortedRun> write(List<SortedRun> runs) {
-        return context.loop().background(() -> store.merge(runs));
     }
 
     private boolean isBeingRead(FileRef file) {

@@ -172,7 +172,7 @@ final class SealHandler {
     }
 
     private <T> CompletableFuture<T> read(Function<View, T> read) {
-        return writer.runSet().read(context.loop()::background, read);
+        return writer.runSet().read(context.loop()::longPass, read);
     }
 
     private void requireDrained(int period) {

@@ -223,7 +223,7 @@ final class Statements {
         return runSet.lease()
                 .withView(view -> changes.read(ofChanges -> {
                     BudgetBasis basis = basis(view, ofChanges);
-                    return context.loop().background(() -> write(view, basis, closed, before));
+                    return context.loop().longPass(() -> write(view, basis, closed, before));
                 }))
                 .exceptionally(Statements::lacksAFile)
                 .thenCompose(attempt -> {
