@@ -61,4 +61,12 @@ and had the parent audited 5 s later. But a replica asks for a lost file every 1
 a segment that did not exist, which a replica ignores. Seven of 24 seeds of that fault tell of no mend, so three seeds fail about one reshuffle in forty. It now runs ten seeds of each fault, the old three among them.
 
 **A cost that is still open.** Seven seeds in `WrongStateTest` and `ConsensusSimulationTest` were pinned because they once reached a bug. With the new streams they probably reach it no more; that was not checked.
-Each needs a scripted case, which no reshuffle can undo.
+No new seeds were sought, since those took thousands of runs each to find, and the next reshuffle would undo them. Five have a scripted case:
+
+| seed | scripted in |
+|---|---|
+| 5,007,178 and 5,019,039 | `AbsentFilesTest.aCopyWaitsForAVoterThoughNoReplicaInReachRuns` |
+| 77,020,276 | `AbsentFilesTest.aCopyWaitsForAVoterThatHasYetToWriteTheFile` |
+| 40,093 | `DecisionChecksTest`, written for this |
+| 88,000,030 | `UnconfirmedValueTest.aReplicaReplacesAFileOfItsStoredCheckpointOnlyWithTheSameBytes` |
+| 88,000,095 and 88,000,117 | None was found. Their causes were only guessed |

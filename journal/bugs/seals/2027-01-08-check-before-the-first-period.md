@@ -8,4 +8,4 @@
 
 **Fix.** It is raised to the first period too. The control shard still has no clear refusal for such a request.
 
-**Test.** `WrongStateTest.aReplicaAsksForNoSealBeforeTheFirst` replays the seed, which failed before. A change that moves the seed's events can take the case away.
+**Test.** `DecisionChecksTest`, which fails without the fix. `WrongStateTest.aReplicaAsksForNoSealBeforeTheFirst` replays the seed, but its events have moved since.
