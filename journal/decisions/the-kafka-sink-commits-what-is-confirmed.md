@@ -32,6 +32,8 @@ A connector can't set its consumer's isolation level or read the worker's, and K
 Several batches under way would need a queue of offsets, and could reorder a void and its retraction. I did not build that. Four tasks with batches of 10,000 already keep a worker's core
 95% busy, at 182,000 to 227,000 clicks a second. With batches of 500 it is about 65% busy, at 110,000 to 119,000.
 
+Those are three stretches of one run, over 12 million JSON clicks of 140 bytes in LZ4. The worker had Java 17 and one core of a busy AMD EPYC. The broker and three nodes shared three more, with TLS on loopback. A second of the worker's CPU time sent 185,000 to 238,000 clicks, or 166,000 to 196,000 with batches of 500.
+
 ## Rejections
 
 These come from reading Connect's source:
