@@ -4,8 +4,8 @@ import static clickledger.blocks.MalformedBodyException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
- * A request's clicks as their sender has packed them: a head, and then sections, each a block or one item's JSON. docs/packed.md is the
- * format, and {@link PackedBodyWriter} writes it. This trusts no byte.
+ * A request's clicks as their sender has packed them: a head, and then sections, each a block or one item's JSON.
+ * docs/internals/packed-body.md is the format, and {@link PackedBodyWriter} writes it. This trusts no byte.
  */
 public final class PackedBody {
     public static final String MEDIA_TYPE = "application/vnd.clickledger.blocks";

@@ -95,7 +95,7 @@ public final class ExplainCommand {
         walk.print(explanation -> explanation.window(advertiser, ad, start, walk.depth()));
     }
 
-    @Command(name = "entry", description = "From a revision to each salt's count, and to the clicks and verdicts.")
+    @Command(name = "entry", description = "From a revision to each shard's count, and to the clicks and verdicts.")
     void entry(
             @Parameters(paramLabel = "ENTRY_ID", description = "A ledger entry's id.") String entryId, @Mixin Walk walk)
             throws IOException {

@@ -109,7 +109,7 @@ public final class VoidCommand implements Callable<Integer> {
                 description = "Only where one source has more than N clicks on one ad in a minute; then all of them.")
         private @Nullable String limit;
 
-        @Option(names = "--by-source", description = "In the preview, also show the dearest sources.")
+        @Option(names = "--by-source", description = "In the preview, also show the costliest sources.")
         private boolean bySource;
 
         @Option(names = "--apply", description = "Create the rule. Without this, only show what it would void.")

@@ -151,7 +151,8 @@ public final class RuleRoutes {
         return List.of(
                 Route.post("/v1/rules/preview", "The clicks, money and periods that a rule would touch")
                         .allow(Role.FRAUD)
-                        .query(Parameter.optional("group_by", "With source, it also gives the 1,000 dearest sources."))
+                        .query(Parameter.optional(
+                                "group_by", "With source, it also gives the 1,000 costliest sources."))
                         .takes(Terms.class)
                         .json(Preview.class, this::preview),
                 Route.post("/v1/rules", "Void every click that matches, also those still to come")
