@@ -178,6 +178,7 @@
 - [The checks of release 0.3.0](measurements/2027-01-08-checks-of-the-release.md)
 - [The check of every promise for release 0.4.0](measurements/2027-01-09-check-of-every-promise.md)
 - [0.4.0 opens what earlier releases stored, and its README works as written](measurements/2027-01-09-stored-data-and-first-steps.md)
+- [Runs of `RemoteCheck` on separate machines](measurements/remote-checks.md)
 - [Power loss on separate machines](measurements/power-loss.md)
 - [The check of every promise, repeated](measurements/2027-01-09-check-repeated.md)
 - [Cheaper simulation and unit tests](decisions/cheaper-simulation.md)

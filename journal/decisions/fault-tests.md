@@ -137,7 +137,7 @@ So the nine runs make 52 minutes, of which 17 are distinct schedules. Faults of 
 | `e686dba`, two small fixes later | 20, with a machine destroyed and replaced. That delayed the last two past the load | 266 million | 5.9 million | none |
 | `e686dba` | 23 | 266 million | 5.9 million | none |
 
-[The manual](../../docs/internals/fault-tests.md#results) has the gaps. Those over 2 s, other than after all nodes lost power, were:
+[The summary](../measurements/remote-checks.md) has the gaps. Those over 2 s, other than after all nodes lost power, were:
 
 | gap | when | why |
 |---|---|---|
