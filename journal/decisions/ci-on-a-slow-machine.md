@@ -38,3 +38,24 @@ With the single probe and that day's changes to the product, all of it took 1,04
 
 That is missed. A whole run took 1,177 s, and 24,100 s of CPU: 14,600 in the system suite, 6,900 in the simulation and 2,000 in the unit suite. On 32 cores that allows no
 less than 12.5 minutes, with no core left spare. The profiles of the nodes and [the simulation](cheaper-simulation.md) are flat. What is left is fewer seeds or more machines.
+
+## A host that steals
+
+Later, CI took 3,057 and 3,315 s, where a run before had taken 678. Five tests were reported with over 1,800 s each. They take a few minutes: a test's time includes its wait for cores, so the gate had hardly opened for half an hour.
+Those runs recorded no stolen time, so the host is only a suspect. Each run now prints that time, and each test its wait.
+
+If a host takes over a quarter of every core, no probe passes, whatever the tests do. They would then run in turn, which needs about 10,000 s: a run with 4 to 5 at a time took 2,295.
+So the gate now always admits one test for every eight cores. On 32 those use half of the cores, and take them from the simulation. By that sum the suite then needs about 2,600 s, and more as each test slows down. No run on such a host has tested it.
+
+That run of 2,295 s was from before the change, and shared its 32 cores with other work, at load averages of 120 to 200. All of CI took 2,661 s, and its 6,587 tests passed. Its CPU time allows no less than 17 minutes.
+
+| job | CPU, s |
+|---|---|
+| system | 17,700 |
+| simulation | 10,300 |
+| unit | 2,200 |
+| the README's fast tests | 1,150 |
+| lint | 460 |
+
+**No CPU time was saved.** A new profile of the simulation's `SampleTest` (13,500 samples) was flat again: encoding and decoding messages took 16%, and no other method of ours over 1.5%.
+In two fault tests the tests' own JVM used 0.9 of four cores, for the clients, the proxies and the checks. The nodes used the rest, under a workload that must not shrink.
