@@ -544,7 +544,7 @@ class ArchiveProtocolTest {
 
     /** The simulation lets one piece of background work in twenty take up to 2 s, which would hide a timer's length. */
     private ReplicaContext promptIfAsked(ReplicaContext context) {
-        Loop loop = Interposer.wrap(Loop.class, context.loop(), "background", (work, background) -> {
+        Loop loop = Interposer.wrapBackground(context.loop(), (work, background) -> {
             if (!backgroundResumes.isDone()) {
                 return backgroundResumes.thenCompose(_ -> (CompletableFuture<?>) background.apply(work));
             }

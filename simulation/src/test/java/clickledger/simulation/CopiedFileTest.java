@@ -195,10 +195,8 @@ class CopiedFileTest {
 
     /** Work that throws {@link SlowMerge} never ends. */
     private static Loop endingNoMerge(Loop real) {
-        return Interposer.wrap(
-                Loop.class,
+        return Interposer.wrapBackground(
                 real,
-                "background",
                 (work, background) -> ((CompletableFuture<?>) background.apply(work))
                         .exceptionallyCompose(failure -> Refusal.unwrap(failure) instanceof SlowMerge
                                 ? new CompletableFuture<>()

@@ -67,10 +67,8 @@ class ReturningNodeTest {
                     && arguments[0] instanceof ReplicaContext context
                     && context.node() == 1
                     && context.shard().equals(LEDGER)) {
-                Loop gated = Interposer.wrap(
-                        Loop.class,
+                Loop gated = Interposer.wrapBackground(
                         context.loop(),
-                        "background",
                         (work, run) -> background.thenCompose(_ -> (CompletableFuture<?>) run.apply(work)));
                 arguments[0] = Interposer.wrap(ReplicaContext.class, context, "loop", (_, _) -> gated);
             }

@@ -253,10 +253,8 @@ class UnconfirmedValueTest {
     }
 
     private ReplicaContext withLateWork(ReplicaContext context, BooleanSupplier isMeant) {
-        Loop late = Interposer.wrap(
-                Loop.class,
+        Loop late = Interposer.wrapBackground(
                 context.loop(),
-                "background",
                 (work, background) -> isMeant.getAsBoolean()
                         ? onceCaughtUp(context, () -> background.apply(work))
                         : background.apply(work));

@@ -1,5 +1,6 @@
 package clickledger.simulation.world;
 
+import clickledger.core.replica.Loop;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -38,6 +39,11 @@ public final class Interposer {
                 return call.get();
             });
         });
+    }
+
+    /** Long passes are background work too, but the real loop would take them past a wrapper of that method alone. */
+    public static Loop wrapBackground(Loop real, Behaviour behaviour) {
+        return wrap(Loop.class, wrap(Loop.class, real, "background", behaviour), "longPass", behaviour);
     }
 
     public static <T> T around(Class<T> type, T real, Advice advice) {
