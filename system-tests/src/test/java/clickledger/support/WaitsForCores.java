@@ -72,11 +72,9 @@ public final class WaitsForCores implements BeforeAllCallback, BeforeEachCallbac
                     break;
                 }
             }
-            System.out.printf(
-                    "%s starts beside %d others, after waiting %d s%n",
-                    context.getDisplayName(),
-                    RUNNING.getAndIncrement(),
-                    Duration.ofNanos(System.nanoTime() - fromNs).toSeconds());
+            long waitedS = Duration.ofNanos(System.nanoTime() - fromNs).toSeconds();
+            System.out.println(context.getDisplayName() + " starts beside " + RUNNING.getAndIncrement()
+                    + " others, after waiting " + waitedS + " s");
         } finally {
             TURN.unlock();
         }
