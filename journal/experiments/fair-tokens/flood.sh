@@ -8,7 +8,7 @@ send=$(dirname "$0")/../voids/Send.java
 trap './clickledger local down --dir "$folder" >/dev/null; rm -rf "$folder"' EXIT
 taskset -c "$nodes" ./clickledger local up --dir "$folder" --port "$port" --set purpose=test --set memory.heap=2g --set memory.ids=512m >/dev/null
 token=$(./clickledger token create edge --role ingest --dir "$folder" 2>/dev/null)
-flood() { CLICKLEDGER_JAVA_OPTIONS="-Xms5g -Xmn2g" taskset -c "$senders" ./clickledger load --dir "$folder" --scale 1 --warm-up 0s --check 100 --buffer 400 --json "$@" 2>"$folder/progress"; }
+flood() { CLICKLEDGER_JAVA_OPTIONS="-Xms${HEAP_GB:-8}g -Xmx${HEAP_GB:-8}g -XX:NewRatio=1 -XX:+AlwaysPreTouch" taskset -c "$senders" ./clickledger load --dir "$folder" --scale 1 --warm-up 0s --check 100 --buffer 400 --json "$@" 2>"$folder/progress"; }
 modest() { taskset -c "$senders" "$(./clickledger --java-home)/bin/java" -Dtoken="$token" -Dports="$port,$((port + 1)),$((port + 2))" -Drate=2000 -Dsize=20 -Dconnections=300 -Dstream="$1" -Dseconds="$2" "$send" clicks | tail -n 1; }
 flood --rate $((rate / 8)) --duration 20s "$@" >/dev/null
 modest 1 26 | sed 's/^/from before the flood, /' &

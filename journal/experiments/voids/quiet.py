@@ -59,13 +59,16 @@ def sweep():
 
 def cold():
     """After `sweep`, with DATA on a disk."""
-    for name, options in ("ordered", dict(count=VOIDS, skip=15 * VOIDS)), ("shuffled", dict(count=VOIDS // 4, skip=16 * VOIDS, of=9 * VOIDS, shuffled="true")):
-        if name == "ordered":
-            send("", "clicks", count=20 * VOIDS, skip=15 * VOIDS)
+    read_mb = lambda: sum(int(re.search(r"read_bytes: (\d+)", read(f"/proc/{p}/io"))[1]) for p in pids) / 1e6
+    send("", "clicks", count=20 * VOIDS, skip=15 * VOIDS)
+    for name, kind, options in (("ordered", "voids", dict(count=VOIDS, skip=15 * VOIDS)), ("shuffled", "voids", dict(count=VOIDS // 4, skip=16 * VOIDS, of=9 * VOIDS, shuffled="true")),
+                                ("replay", "clicks", dict(count=3 * VOIDS, skip=25 * VOIDS))):
         os.sync()
-        for path in glob.glob(folder + "/c/node-*/data/*/files/*"):
-            subprocess.run(["dd", "if=" + path, "iflag=nocache", "count=0", "status=none"])
-        print("cold", send(name, "voids", **options), flush=True)
+        for path in glob.glob(folder + "/c/node-*/data/**", recursive=True):
+            subprocess.run(["dd", "if=" + path, "iflag=nocache", "count=0", "status=none"], stderr=subprocess.DEVNULL)
+        before = read_mb()
+        print("cold", send(name, kind, **options), f"{read_mb() - before:.0f}MB", flush=True)
+    print(send("", "total", count=1), flush=True)
 
 
 def sample(run, before=None):
