@@ -35,6 +35,22 @@ ae969af4 alternated with this change. CPU is summed over the nodes, without the 
 | 20,000 voids in no order, cold; too few to outweigh the idle nodes' work | 111, 255, 125 | 127, 86, 53 |
 | A replay, cold | 12, 17, 15 | 17, 12, 9 |
 
+### On the release's code
+
+`experiments/overload/beside.sh cold` ran three times on four cores of a busy machine, shared with the sender. The nodes held 14 million clicks, and their files were dropped from the page cache before each case. All totals were exact.
+
+| from a cold disk | µs | thousand/s | MB read |
+|---|---|---|---|
+| 400,000 voids in the clicks' order | 21, 22, 25 | 181, 168, 127 | 305, 380, 406 |
+| 100,000 in no order | 29, 30, 38 | 128, 118, 89 | 280, 261, 291 |
+| A replay of 1.2 million clicks | 5.8, 7.2, 7.5 | 455, 353, 318 | 278, 471, 419 |
+
+Cached, and with younger code, the same runs took 22 to 29, 25 to 34 and 7 to 9 µs. So a cold start adds no CPU that shows. **But these files are so few that each case soon had them cached again,** and the host may cache the disk. A sweep in no order over a full cold day is still untimed.
+
+`beside.sh peak` ran the peak with 15% voided twice more, for 50 s after 25, on unprimed nodes whose heaps were touched at the start. Another cluster ran on the same machine, and the host held back 1 to 2 of its cores.
+Both kept up and were exact, at 27 and 28 µs, with **a p99 of 105 and 114 ms.** By 5 s it was 185, 116, 105, 44, 37, 31, 35, 24, 22, 24, and 177, 153, 62, 111, 44, 38, 28, 37, 28, 29.
+So it falls under 50 ms once the nodes are 45 s old, as it would while code is compiled, and the late rise above did not come again. That run's heaps had not been touched. Primed nodes were not timed.
+
 ## Options
 
 Single figures are µs a void from profiles on that busy machine, where an ordered sweep took 57.

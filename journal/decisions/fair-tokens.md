@@ -57,3 +57,6 @@ its entry, which under overload is large. A leader that has over 1.5 s of writes
 
 On three busy cores we timed the rest, in ms: 11 in the network loop's tasks, 6 until the round ends, 14 between the nodes, 4 in the replica's tasks, and two commits of 19 with only 1,100 rows each. One message took 59, and a request,
 which waits for the slowest of three, 114. No one queue is long. A click passes about ten threads, and with every core busy each waits for one. Only leaving cores idle would end that, which costs the flood's rate.
+
+One more run of 5 million, on the release's code and nine cores of **unprimed** nodes that had just started, was cut off by its time limit. Only the sender that began before the flood had reported: a p50 of 120 ms, a p99 of 2.3 s, and **42 answers of 429.**
+It was not traced, and the flood's totals were not read. A leader with over 1.5 s of writes waiting may explain it, as above. `flood.sh` now gives its generator a fixed heap, since [a growing one sends in bursts](what-feeds-an-overload.md#the-generators-heap); the tables are from before that.

@@ -1,7 +1,7 @@
 # What feeds an overload: a convoy in the client, and voids that overtake their clicks
 
 **The target is 90% of the top rate when three times that is offered. It was at 47 to 63%, and fell to 18% in [the runs that found the main cause](#the-convoy).** That cause is gone, and so are
-[the second encoding](../bugs/replicas/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). **It now [holds for 25 s, and misses over two minutes](#since-the-convoy).** The first sections tell what we believed before.
+[the second encoding](../bugs/replicas/2027-01-10-archive-encoded-twice.md) and [a node's own repeats](tickets-for-repeats.md). A later fall to half was [the generator's heap](#the-generators-heap), and not the cluster. **Over 100 s it now confirms 82 to 101%, which meets the target in one run of three. The return to the usual p99 is missed.** The first sections tell what we believed before.
 
 ## The curve
 
@@ -98,9 +98,68 @@ Twice the overloading sender was killed, and a new one began at once at 80% of t
 
 **In the idle minute, clicks come in bursts.** A second run, on a later build, confirmed 1.39 of a top of 2.77 over 110 s, and fell to 0.9 on four or five cores. With `TRACE=FILE` it sampled the nodes every 11 s.
 In five samples of ten they held no click at all, and in two others 157,000 and 182,000. No shard refused anything itself, at most two segments waited for the archive, and the outboxes were empty. In two dumps of the threads, the network loops slept.
-So nothing in the shards is the bound: the nodes refuse part of each burst, and then wait for the next. **Why the sender bunches is not found.** Its 47,000 refused requests may return together, or its own pauses may gather them. Three busy cores at a twentieth of the rate never idled.
+So nothing in the shards is the bound: the nodes refuse part of each burst, and then wait for the next. Its 47,000 refused requests might return together, or the sender's own pauses might gather them. It was the second. Three busy cores at a twentieth of the rate never idled.
 
 **The count of refusals says nothing.** It was 8,000 to 27,000 requests a second in good steps and bad. A full buffer of 47,000 requests that each wait about 5 s gives that many, whatever the nodes do.
+
+## The generator's heap
+
+**The sender stood still for up to 79% of the time.** A full buffer of 700 MiB outlives each young collection, so about 400 MB are promoted each time. `bench` starts with 5% of the machine's memory, and the JVM grows the old generation
+towards 25% before it collects it once. Each growth touches fresh pages within the pause, which is dear on a virtual machine: one pause of 1.23 s had 1.08 s of system time.
+That explains the whole course. The first 15 to 25 s are good, while the initial heap fills. Then come bursts between pauses of 2 s. When the heap can grow no more, it is collected, and all "recovers by itself".
+
+[A stub](../experiments/overload/Stub.java) that takes 2 million clicks a second shows it with no cluster, on four cores of a busy machine. The two heaps alternated, three times each.
+
+| generator's heap | young pauses from the seventh on, s | confirmed from 20 to 45 s, million/s |
+|---|---|---|
+| 4 GB, and may grow to 11 | 0.2 to 1.5, 1.3 to 3.6, 0.6 to 3.3, while it grows | 1.4, 1.0, 1.0 |
+| 4 GB, fixed | 0.1 to 0.2, 0.1 to 0.3, 0.1 to 0.3; full ones take 0.4 | 1.9, 1.8, 1.8 |
+
+Twice the growing heap reached its first full collection, and the rate went to 2.0 at once. Then three real nodes, as above, were offered 4.5 million by [long.py](../experiments/overload/long.py). This is one run, and the nodes were warmer in its second half.
+
+| generator's heap | confirmed by 10 s, million/s | nodes' cores | the generator stood still, % |
+|---|---|---|---|
+| As `bench` sets it | 1.8, 1.4, 1.0, 1.2, 1.0 | 9, 6, 7, 7, 6 | 14, 53, 79, 78, 64 |
+| `-Xms12g -Xmx12g -Xmn8g` | 2.6, 2.6, 2.9, 3.1 | 10 | 1 to 2 |
+
+**Wrong guesses.** We suspected the client's back-off, `Retry-After` and the nodes' limit of falling into step, and the client's window of draining. With the same code and a fixed heap none of that shows:
+[a trace of the client](../experiments/overload/client-trace.patch) had no request wait for the window, and none fail. The earlier trial on three cores never idled, probably since its buffer was scaled down too.
+
+| option | |
+|---|---|
+| **Say in the manual that a large buffer needs a fixed heap** | Chosen. No code of the nodes or the client is at fault, and the client's own buffer is 64 MiB |
+| Cap the heap of every `bench` at its first 5% | A small machine could not hold the usual buffer. Not built |
+| Another collector for the generator | Every latency that was measured would change with it. Not tried |
+
+## The overload, with a sender that keeps going
+
+Three primed nodes had ten cores of a quiet 32-core AMD EPYC virtual machine, and their data in memory. The traffic was plain JSON in requests of 100, with 1% voided.
+
+```
+long.py warm:4.5:15:64 top:4.5:12:64 over:9.5:100:700:exact,-Xms12g,-Xmx12g,-Xmn8g after:2.4:18:256:exact top2:4.5:12:64
+```
+
+| million/s | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| The top rate, for 12 s just before | 2.54 | 3.63 | 3.47 |
+| **Offered 9.5, for 100 s** | **2.56** | **2.98** | **3.08** |
+| Its share of that top rate | 101% | 82% | 89% |
+| Its worst and best 10 s | 1.6, 2.9 | 2.4, 3.6 | 1.6, 3.7 |
+| The top rate afterwards | 2.48 | 2.81 | 2.72 |
+| µs an attempt: before, overloaded, afterwards | 3.8, 3.8, 3.5 | 2.7, 3.3, 3.5 | 2.8, 3.2, 3.6 |
+| The overload's totals | Exact | **Not checked** | **Not checked** |
+| Then 2.4 from a new sender: p99 by 5 s, in s | 0.6, 3.6, 7.4, 10.3, 11.2 | 0.9, 2.5, 2.7, 2.8, 3.6 | 3.3, 8.0, 9.9, 0.07, 0.06 |
+| Its totals | Exact | Exact | Exact |
+
+- In runs 2 and 3 the generator ended without a word as it began to compare. The first run had left 30 GB in memory, so it was probably killed for lack of room, which may also have slowed the nodes. We have no log that says so.
+  A later overload of 75 s on three shared cores, with few refusals, was exact.
+- **What stands before 90% is CPU.** All ten cores were busy in every step. They refused about 12,000 requests a second, each of which must be read, and the top rate itself was a fifth lower afterwards in runs 2 and 3.
+  The two were not told apart. Against the mean of both top rates the shares are 102, 93 and 99%, but the later one may still have had the earlier sender's backlog beside it. Run 1's first was probably still compiling.
+- **The usual p99 did not return within 10 s.** It took 15 s once, and over 20 s twice. This trial is harder than the earlier ones, which killed the flood: here its buffer of 4.4 million clicks drained beside a sender that had just started, under the same token.
+  By the code, whatever is refused then is told to stay away for up to 9 s, which alone spends the 10. And 2.4 million was 85 to 97% of the top rate afterwards, not 80, so a backlog had little room to shrink.
+
+**One slow shard stops a sender's other clicks,** as on [thirty machines](../measurements/thirty-machines-0.5.0.md#the-tail-is-a-second-lead). Nothing was changed for that. A stream's clicks are spread over all shards, and `submit` may drop none.
+So with any bounded buffer, the stream must slow to its slowest shard. A share of the buffer for each shard would only block it sooner. The cure is to spread the leads.
 
 ## Left
 

@@ -30,6 +30,8 @@ The runs with budgets had 74 s. That cut the first off, with its figures lost, a
 **The ads' age in a storm at the peak was not obtained.** The case ran three times, at 250,000 late attempts a second with a kill, but a filter of the output dropped its line.
 What remains is the sender's last report, with the node still down: the full rate, and a watermark 1.5, 1.6 and 1.1 s behind. A follower adds its pause and its reading to that.
 
+One later run on the release's code got it (`experiments/overload/beside.sh storm`): ten cores, 250,000 attempts a second of which 97% were up to 6 h late, and 666,000 ads at the start. **The age at p99 was 4.2 s over 22 s, and 3.1 s over the 22 s from a node's kill on.** The target is 10. That run checked no totals.
+
 ## What stands in the way
 
 - **A read takes 135 to 150 µs, and may take 100.** The kernel has 57 to 64 of them, the query threads 29 to 34, HTTP 25 to 32, and the threads between nodes 20 to 26. With no cost for finding the figures it would still miss.

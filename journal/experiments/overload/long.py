@@ -113,7 +113,7 @@ try:
     for name, run in checked.items():
         run.wait(60)
         said = read(f"{folder}/{name}")
-        print(name, {0: "exact"}.get(run.returncode, "FAILED " + said[-200:]), "p99 by 5 s:", *re.findall(r"confirmed +[\d,]+/s +p99 +([\d,.]+)", said)[:12] * (name == "after"), flush=True)
+        print(name, {0: "exact"}.get(run.returncode, f"FAILED with {run.returncode} {said[-200:]}"), "p99 by 5 s:", *re.findall(r"confirmed +[\d,]+/s +p99 +([\d,.]+)", said)[:12] * (name == "after"), flush=True)
 finally:
     for run in senders:
         run.kill()
