@@ -2,7 +2,7 @@
 # Sends days of the default traffic to one node, seals the last whole one, exports it and verifies it. Run it in a checkout.
 # Usage: day.sh FOLDER PORT SEED ATTEMPTS_A_SECOND DAYS SHARDS [SETTING=VALUE ...]
 # 5800 a second make 50 million a day. The export stays in FOLDER/export. With SEAL_ONLY=1 it ends after the seal's checks,
-# and with CLICKS_ONLY=1 after the export of clicks.
+# and with CLICKS_ONLY=1 after the export of clicks. With JOBS=PATTERN it runs those of jobs.sh after the seal.
 set -euo pipefail
 folder=$1 port=$2 seed=$3 rate=$4 days=$5 shards=$6
 shift 6
@@ -33,6 +33,10 @@ trap './clickledger local down --dir "$folder/cluster" >/dev/null; rm -rf "$fold
 step load ./clickledger load --dir "$folder/cluster" --scenario day --scale 1 --rate "$rate" --duration $((24 * days))h --seed "$seed" --check 0 --request-size 1000
 step seal seal
 echo "seed $seed: $(grep -oE '"(attempts|adjustments)":[0-9]+' "$folder/seal.log" | xargs), failed recounts $(grep -c 'The recount of .* failed' "$folder/cluster/node-1/node.log")"
+if [[ -n ${JOBS:-} ]]; then
+  "$(dirname "$0")/jobs.sh" ./clickledger "$folder/cluster" "$port" "$folder/jobs" "$JOBS"
+  exit
+fi
 if [[ -n ${SEAL_ONLY:-} ]]; then
   # The checks after a seal run on the threads of queries.
   read -r pid _ <"$folder/cluster/node-1/pid" || true

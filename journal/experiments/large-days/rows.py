@@ -79,6 +79,7 @@ try:
     else:
         subprocess.run(["cp", "-a", source, folder], check=True)
         run(f"local up --dir {cluster}")
+        run(f"upgrade finish --dir {cluster}")
         print(f"up {node_cpu():.1f}", end="; ")
         compiled = compilers_cpu()
         timed("before", until_idle)
