@@ -244,6 +244,8 @@
 - [The figures of release 0.5.0](measurements/release-0.5.0-figures.md)
 - [Figures that have left the manual](measurements/figures-that-left-the-manual.md)
 - [Thirty machines, with the packed wire and the quick recount](measurements/thirty-machines-0.5.0.md)
+- [The seal and the jobs at two sizes, against their targets](measurements/jobs-at-two-sizes.md)
+- [What holds counts and clicks up around a cut](decisions/around-a-cut.md)
 - [The start of a command](decisions/start-of-a-command.md)
 - [The click path of 0.5.0: three small changes, and what stands in the way](decisions/click-path-of-0.5.0.md)
 - [Five machines in three regions](measurements/three-regions.md)

@@ -154,7 +154,7 @@ The highest rate within 50 ms lies under 2.5 million, and was not found. The sit
 | 0.5.0 | 22, 25, 21, 17, 17 | **117**, 16, 22, 20, 30, 24, 32, 24, 28, 32 | 7.1 |
 | 0.4.1 | 15, 15, 13, 14, 13 | 13, **109**, 15, 15, 17, **84**, 18, 18, 15, 32 | 13.2 |
 
-**The target of 50 ms is missed,** for one second at the cut, and in one run again at the seal. 0.4.1 did about the same, and the cause was not traced. One second long before the cut had 116 too.
+**The target of 50 ms is missed,** for one second at the cut, and in one run again at the seal. 0.4.1 did about the same, and the cause was [traced later](around-a-cut.md). One second long before the cut had 116 too.
 From the tenth second the script started three more clusters on the same cores, and all p99s rose to between 0.7 and 1.3 s, within 0.4.1's seal. Those three passed their time limit with no result.
 
 ### Long ids

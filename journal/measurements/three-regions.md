@@ -65,7 +65,7 @@ At cb5c8d94, on slower machines, the Java client sent 125,000 a second for 30 mi
 
 - **One node was avoided twice,** for 36 s in all, when it answered in up to 123 and 99 ms and its peers in 20. The target is none. We can't say whether its host stalled it.
 - No route left a healthy link.
-- The day of 136 million attempts was sealed with no adjustment. **Some seconds after the cut, counts stood still for 8.4 s,** and 16 of the probes' 108,000 reads failed at some time of the run. Neither was traced.
+- The day of 136 million attempts was sealed with no adjustment. **Some seconds after the cut, counts stood still for 8.4 s,** and 16 of the probes' 108,000 reads failed at some time of the run. [The first](../decisions/around-a-cut.md) has since had a likely cause removed.
 
 [A detour is no overload](../decisions/a-detour-is-no-overload.md#on-five-machines-again) has these machines' faults and top rates.
 
