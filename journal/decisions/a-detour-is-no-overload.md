@@ -77,7 +77,7 @@ The run after the change does show the uneven leads. One node had 1.97 of its tw
 of 80% for five click shards on four near nodes. Four or eight shards divide evenly.
 
 [Five machines](../measurements/three-regions.md) agree, in one run each. Offered 1.2 million, they confirmed 0.86 with no delays. Over three regions they kept **85% of that with five shards, and 95% with four.**
-Four shards also lowered the p99 at 250,000 a second, from 71, 75 and 133 ms to 54, 58 and 117.
+Four shards also lowered the p99 at 250,000 a second, from 71, 75 and 133 ms to 54, 58 and 117. [Alternating runs](../measurements/three-regions.md#the-releases-code) did not bear that out.
 
 In both runs **the far region's clients were starved,** to under 50,000 a second against 250,000 to 590,000. With no delays that machine got only 118,000, so much of this is a slow generator. But [a model](../experiments/detours/windows.py) of six windows before one node shows the same, and why: a near sender
 refills the room that its answer frees before a far one's request can arrive. Of 400 requests a second, each sender 64 ms away gets about 5. Growth by at least a request a round trip hardly helps. Refusing at random from

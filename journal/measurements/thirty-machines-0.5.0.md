@@ -9,10 +9,60 @@ One machine can't answer these, since its network is free and its nodes are equa
 3. Is a destroyed machine made good with no operator, and do clicks feel that?
 4. On the release's code: what does a day take that has a full day before it, and what happens at 12.5 million a second when a machine is killed?
 
-Thirty 4-core machines with three replicas, twelve ledger shards, TLS and primed nodes, by [the rig](../experiments/machines). Eight 6-core generators sent the default traffic as the Java client does.
-**Each figure is of one run, on shared hosts,** which took 8 to 11% of the servers' cores and up to half of one machine's. The totals were exact in 500 advertisers, and no seal needed an adjustment.
+Thirty 4-core machines with three replicas, twelve ledger shards, TLS and primed nodes, by [the rig](../experiments/machines). Eight or twelve 6-core generators sent the default traffic as the Java client does.
+**Each figure is of one run, on shared hosts,** which took 3 to 11% of the servers' cores and over half of one machine's. The totals were exact in 500 advertisers, and no seal needed an adjustment.
 
-## Where the time goes
+## Where the time goes in the release
+
+At 818b64d5, on new machines, with twelve generators whose heaps were fixed at 12 GB. Every run was exact in 500 advertisers, and both seals needed no adjustment.
+
+**A day of 2.17 billion attempts, with a day of 2.27 billion before it, took 209 s from its first click to its seal. That is 2.9 times the limit of 72 s,** where 0.4.1 took 423 s for a first day.
+It was offered 15 million a second after a ramp of 30 s, which is more than the cluster takes without refusals. Between the days, all clocks were set forward and the time was confirmed. The cut came 9 s after the load's end, with no grace.
+The shares are of all servers' cores, from the phase's start to its 90%. Sending includes the tunnel.
+
+| phase | limit | half | 90% | last | computing | sending | disk | host | idle, and waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Confirm, 30 shards | 71 s | 160 s | 160 s | 160 s | 37%, of which the recount 9 | 30% | 6% | 6% | 21%: the senders, who wait for the slowest shard | No tail. One generator was 18 million behind at its end |
+| Publish, from the load's end | 0.01 s | 6 s | 10 s | 10 s | 41% | 16% | 12% | 3% | 27%: the ledger's next round | Waiting for that round |
+| Archive the last segments, from the cut | under 0.5 s | 4.2 s | 5.2 s | 6.3 s | 46% | 14% | 13% | 3% | 24%: each shard's roll | Waiting: the last one's node was 61% idle |
+| Recount, from the cut | 0.1 s | 13.8 s | 23.4 s | **38.4 s** | 39%, of which the recount 24 | 12% | 15% | 2% | 32%: the other shards, and the disk, which gave 220 MB/s | **More work.** The recounts had given way to clicks, and were behind. The last one's node was 14% idle |
+| Close and seal | 0.1 s | | | 7.6 s | | | | | Not measured | |
+| **The day** | **72 s** | | | **209 s** | | | | | | **2.9 times the limit** |
+| One request | 6 ms | 62 ms | | 10.7 s for the slowest 1% | | | | | | Overload: 2.5 refusals for 100 attempts |
+
+The limit is counted as [below](#a-first-day-at-8-million-a-second): a server received 190 bytes an attempt, and wrote 268. The bare network was not timed again.
+**What stands between 2.9 and 2 is the cores.** They were 79% busy or taken, and the tunnel alone had 21%. So these machines can't fill their network while they also count. The ramp cost 10 s, and the wait for the cut 9.
+
+The disks were nearly full, with 1 to 2 GiB left of 24. Some slices found no room for their notes, and were counted by the SQL, as designed. The seal also had 9.5 million voids of the day before.
+
+| target | result, in one run each |
+|---|---|
+| From the cut to the seal in 30 s; the last recount within twice the median | **Missed in this overload: 46 s, and 2.8 times.** Met at 8 million a second on a first day, [below](#a-first-day-at-8-million-a-second): 12.8 s |
+| With one machine dead, 40 s | Met: 23.3 s, for 2.27 billion at 12.5 million a second. The recounts ended at 6.0, 13.2 and 18.5 s |
+| A day seals within a minute of its cut | Met in all four days |
+
+A real day comes 600 times slower, so its recount is not behind at the cut.
+
+### 12.5 million a second
+
+| case | confirmed, million/s | p50 | p99 of the median sender | refusals an attempt | nodes avoided | the most cores that a host took |
+|---|---|---|---|---|---|---|
+| 30 shards, 30 s | 12.5 | 39 ms | **127 ms** | 0 | 0 | 0.45 |
+| 60 shards, 30 s | 12.2 | 78 | 11,100 | 2.0% | 12 | 1.8 |
+| 30 shards, 145 s, one machine killed after 5 s | 12.5 | 47 | **8,100** | 2.4% | 8 | 0.49 |
+
+**The target of 100 ms is missed narrowly while all machines are sound, and by far with one killed.** In the sound run servers had 2.45 cores busy, and a bare round trip's p99 was 15 ms between servers and 23 from a generator.
+That run ended before the recounts began to work beside the clicks.
+With one killed, the median server had 2.9 cores busy and the busiest 3.4. The dead node's shard went whole to one other, [as before](#the-tail-is-a-second-lead), and each node that was then avoided passed a whole shard on again.
+
+Two shards a node were meant to halve that step. They cost a sixth more CPU and a third more packets, and showed no gain, though their run met worse hosts. The earlier runs' seconds at this rate were partly the generators', whose heaps [grew in their pauses](../decisions/what-feeds-an-overload.md#the-generators-heap).
+
+### 3,000 senders of 80 clicks a second
+
+Three runs of 25 s, after both days. The median generator's p99 was **41, 49 and 689 ms**, and the worst one's 165, 65 and 1,240, against a target of 75. The medians were 21 to 26 ms.
+Just before the third, the disks reached `disk.reserve`, and their nodes passed leads on and refused clicks. So the target is met on hosts that are quiet, and was missed on [busy ones](#small-senders).
+
+## A first day at 8 million a second
 
 At 12d88317. A day of 2.16 billion attempts came at 8 million a second, and the cut 9 s after the last, with no grace. It was the cluster's first day: cuts are 24 h apart, and these disks hold about two days.
 The shares are of all servers' cores, from the phase's start to its 90%. [0.4.1's table](where-the-time-goes.md) says what each holds.
