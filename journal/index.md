@@ -162,6 +162,7 @@
 - [The check over three regions](measurements/2027-01-10-check-over-three-regions.md)
 - [The check of budgets and the quick recount](measurements/2027-01-10-check-of-budgets-and-the-quick-recount.md)
 - [A second reading of the tests of regions](measurements/2027-01-10-second-reading-of-the-regions-tests.md)
+- [A second reading of the last changes of 0.5.0](measurements/second-reading-of-the-release.md)
 - [The check of saved tables, tickets and leaps](measurements/2027-01-10-check-of-tables-tickets-and-leaps.md)
 - [A second reading of the new defaults](measurements/2027-01-10-second-reading-of-the-new-defaults.md)
 - [Tests that a newcomer can run](decisions/2027-01-10-tests-for-a-newcomer.md)
