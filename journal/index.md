@@ -180,6 +180,7 @@
 - [The check of every promise for release 0.4.0](measurements/2027-01-09-check-of-every-promise.md)
 - [0.4.0 opens what earlier releases stored, and its README works as written](measurements/2027-01-09-stored-data-and-first-steps.md)
 - [Runs of `RemoteCheck` on separate machines](measurements/remote-checks.md)
+- [0.5.0 opens what the five earlier releases stored, and its README works](measurements/check-of-stored-data-0.5.0.md)
 - [Power loss on separate machines](measurements/power-loss.md)
 - [The check of every promise, repeated](measurements/2027-01-09-check-repeated.md)
 - [Cheaper simulation and unit tests](decisions/cheaper-simulation.md)
