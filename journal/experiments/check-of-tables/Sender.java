@@ -4,17 +4,36 @@ import tools.jackson.databind.*;
 /** Passes the requests of load.py, one a line, to the Java client, and gives its outcomes the shape of a node's answer. */
 final ObjectMapper json = new ObjectMapper();
 
+final Map<String, SpendFollower> followers = new ConcurrentHashMap<>();
+
 void main(String[] urls) throws Exception {
     try (var client = ClickLedgerClient.to(urls).token(System.getenv("CLICKLEDGER_TOKEN"))
             .writeTimeout(Duration.ofSeconds(30)).readTimeout(Duration.ofSeconds(30)).open()) {
         for (String line; (line = IO.readln()) != null; ) {
             JsonNode request = json.readTree(line);
             String path = request.get("path").asString();
-            (request.get("items").isNull() ? client.getAsync(path).thenApply(body -> "200 " + body) : write(client, path, request.get("items")))
+            (path.startsWith("spend/") ? CompletableFuture.supplyAsync(() -> spend(client, path), Thread::startVirtualThread)
+                    : request.get("items").isNull() ? client.getAsync(path).thenApply(body -> "200 " + body) : write(client, path, request.get("items")))
                     .exceptionally(this::failure)
                     .thenAccept(answer -> IO.println(request.get("number") + " " + answer));
         }
     }
+}
+
+/** One call of the follower spend/NAME/DAY, which reads columns, as one page. */
+String spend(ClickLedgerClient client, String path) {
+    var page = json.createObjectNode().put("caught_up", false);
+    var rows = page.putArray("ads");
+    try {
+        Instant watermark = followers.computeIfAbsent(path, _ -> client.spend(LocalDate.parse(path.split("/")[2]))).catchUp(ads -> ads.forEach(ad -> rows.addObject()
+                .put("advertiser_id", ad.advertiserId()).put("ad_id", ad.adId()).put("clicks", ad.clicks()).put("voided", ad.voided()).put("cost_micros", ad.costMicros())));
+        page.put("caught_up", true).put("watermark", watermark.toString());
+    } catch (ApiException | UncheckedIOException e) {
+        if (rows.isEmpty()) {
+            throw e;
+        }
+    }
+    return "200 " + page;
 }
 
 String failure(Throwable e) {

@@ -6,9 +6,12 @@
 It ties the senders' answers to the raw archive, judges the archive by the rules of counting, and compares every read with the result.
 Rules are named after the promises that they check. --plant first changes the record, as plant.py describes.
 """
-import bisect, csv, datetime, functools, gc, hashlib, io, itertools, json, pickle, re, sys, zoneinfo
+import bisect, csv, datetime, functools, gc, hashlib, io, itertools, json, os, pickle, re, sys, zoneinfo
 from collections import Counter, defaultdict
 from lib import MIN, HOUR, DAY, iso, ms as parse_ms
+
+sys.path.append(os.path.dirname(os.path.abspath(__file__)) + '/..')
+import budgets
 
 gc.disable()
 ms = functools.lru_cache(1 << 20)(parse_ms)
@@ -69,7 +72,6 @@ def report():
 
 def failed(*error):
     """A record that is wrong may also derail a later check."""
-    import os
     sys.__excepthook__(*error)
     os._exit(report() or 2)
 
@@ -89,14 +91,14 @@ trouble = [f for f in run['faults'] if f[0] in ('died', 'not-ready')]
 ok('P14/P19 it recovers by itself', F.get('ready') and F.get('rules_settled') and F.get('sealed') and 'health' in F and not trouble, {k: F.get(k) for k in ('ready', 'rules_settled', 'sealed')}, trouble)
 ok('P49 a refusal has Retry-After', not F['bare_refusals'], F['bare_refusals'][:2])
 ALLOWED = {'clicks': {422}, 'verdicts': {422}, 'credits': {422}, 'credits-preview': {422}, 'backfill-preview': {422}, 'story': {404}, 'explain': {404}, 'invoice': {404, 409},
-           'download': {409}, 'rule': {201, 409}, 'preview': {409}, 'token-create': {201}, 'token-use': {401}, 'admin': {409}}
-FIGURES = {'page', 'spend', 'feed', 'running', 'story', 'explain', 'verdict-list', 'credit-list', 'after-seal', 'rules', 'preview', 'click-lookup', 'verdict-lookup'}
+           'download': {409}, 'rule': {201, 409}, 'preview': {409}, 'token-create': {201}, 'token-use': {401}, 'admin': {409}, 'budgets': {422}}
+FIGURES = {'page', 'pacing', 'spend', 'feed', 'running', 'story', 'explain', 'verdict-list', 'credit-list', 'after-seal', 'rules', 'preview', 'click-lookup', 'verdict-lookup'}
 HELD = ('pause', 'pauseall', 'flap', 'stutter', 'stutterall')
 for e in H:
     far_back = e[6] in (400, 404) and re.search(rb'searched back to|days back|days ahead|62 days', e[7])
     tie = e[0] in ('story', 'explain') and e[6] == 409 and e[5][1] is None and b'several clicks with this click_id' in e[7]
     ok('P55/P70 status codes', e[6] in {-1, 0, 200, 429, 503} | ALLOWED.get(e[0], set()) or far_back or tie, e[0], when(e), e[6], e[7][:300])
-    write = e[0] in ('clicks', 'verdicts', 'credits')
+    write = e[0] in ('clicks', 'verdicts', 'credits', 'budgets')
     if write and e[1] and e[3] - e[2] > (16.5 if 'backfill' in e[4] else 5.5):
         ok('note: P56 a write is answered in time', any(f[2] - 1 < e[3] and f[3] + 1 > e[2] and f[0] in HELD and e[1] in f[1] for f in run['faults']), when(e), e[6])
     for kind, nodes, since, until in run['outages']:
@@ -109,6 +111,8 @@ worded = any(f[0] == 'trust' for f in run['faults'])
 ok(('note: ' if worded else '') + 'P132/P218 healthy in the end', not any(c['problems'] for c in F['health']['checks']), [c['problems'] for c in F['health']['checks']], F['set-aside'])
 for step in F.get('verify', []):
     ok('P94/P96 export and verify pass', step[1] == 0, step)
+for claim in F.get('claims', []):  # A story's own: (rule, whether it holds, evidence).
+    ok(*claim)
 BILLING, grace = F['status']['billing']['zone'], F['status']['billing']['grace_ms']
 local = functools.lru_cache(None)(lambda minute, zone: datetime.datetime.fromtimestamp(minute * 60, zoneinfo.ZoneInfo(zone)))
 day = functools.lru_cache(None)(lambda minute: local(minute, BILLING).date().isoformat())
@@ -696,6 +700,45 @@ for e, pages in good('raw'):
         missing = Counter(line(r) for r in rows if r.done < e[2]) - got
         ok('P90 raw clicks are whole', not missing, when(e), list(missing)[:3])
 
+# Budgets: the answers against the lists of changes, and those and the archive against the definition in budgets.py.
+listed, budget_sent, overdelivery = F.get('budgets', {}), set(), defaultdict(dict)
+terms = lambda c: (c['zone'], c['daily_micros'], c['lifetime_micros']) if 'zone' in c else int(c['campaign_id'])
+for e in by_kind['budgets']:
+    for (key, version, value), status, code in answers(e):
+        same = [c for c in listed[key] if c['version'] == version]
+        if status != 'retry' or code == 'unknown':
+            budget_sent.add((key, version, value))
+        if status == 'accepted':
+            accepted[key, version] += 1
+            ok('budgets: a change is accepted once, kept, and stamped then', accepted[key, version] == 1 and same and terms(same[0]) == value
+               and earliest(e) <= ms(same[0]['received_at']) <= latest(e), when(e), key, version, value, same, earliest(e), latest(e))
+        elif status != 'retry':
+            ok("budgets: a repeat's answer fits", same and terms(same[0]) != value if status == 'rejected' else
+               any(c['version'] > version or c['version'] == version and terms(c) == value for c in listed[key]), when(e), key, version, value, status, listed[key])
+budget_logs, paced = defaultdict(list), {(int(r['advertiser_id']), int(r['campaign_id'])): r for _, page in good('pacing') for r in page['campaigns']}
+unlimited = lambda micros: budgets.NONE if micros is None else micros
+for key, cs in listed.items():
+    ok('budgets: only what was sent is kept, in order', all((key, c['version'], terms(c)) in budget_sent for c in cs)
+       and all(a['version'] > b['version'] and ms(a['received_at']) >= ms(b['received_at']) for a, b in zip(cs, cs[1:])), key, cs)
+    budget_logs[key[0]] += [budgets.Change(ms(c['received_at']) / 1000, key[1:], c['version'], budgets.Limits(c['zone'], *map(unlimited, terms(c)[1:])) if 'zone' in c else terms(c)) for c in cs]
+for adv, log in budget_logs.items():
+    log.sort(key=lambda c: (c.stamp, c.version))
+    own, before, days = [c for c in all_clicks if c.item[1] == adv], {}, {}
+    touched = {ch[2] for c in own for ch in c.changes} | {period(round(c.stamp * 1000) - grace) for c in log}
+    own = [budgets.Click(c.item[2], c.item[3] // 1000, c.row.stamp / 1000, c.item[4], [ch[1] / 1000 for ch in c.changes[1:]]) for c in own]
+    for q in (q for q in F['periods'] if q['period'] in touched):
+        days = {k: d for k, d in budgets.definition(own, log, ms(q['cut']) / 1000, ms(q['end']) / 1000).items() if k}
+        excess = {k: d[0] - d[1] for k, d in days.items()}
+        if moved := [n for k in {*excess, *before} if (n := excess.get(k, 0) - before.get(k, 0))]:
+            overdelivery[q['period']][adv] = sum(moved)
+        before = excess
+    for campaign, c in {c.key[1]: c for c in log if c.key[0] == 'campaign'}.items():
+        row, left = paced.get((adv, campaign)), max(0, c.value.lifetime - sum(d[1] for k, d in days.items() if k[0] == campaign))
+        ok("budgets: a follower's pacing ends right", row and (row['version'], unlimited(row['lifetime_left_micros'])) == (c.version, left), adv, c, row, left)
+if listed:
+    print('budgets:', sum(map(len, listed.values())), 'changes,', sum(map(len, overdelivery.values())), 'invoices with overdelivery;',
+          sum(e[1] == 0 and page['caught_up'] for e, page in good('spend')), 'reads of spend as columns')
+
 # Seals and invoices.
 lines, journal, running, asked, number, previous = defaultdict(dict), defaultdict(dict), Counter(), Counter(), 0, '0' * 64
 for (adv, ad, t), chs in changes.items():
@@ -714,19 +757,21 @@ for q in sorted(F['seals']):
     figures = {k: recount[q][k] for k in ('duplicates', 'invalid', 'too_old', 'too_old_cost_micros', 'adjustments')} | {'conflicts': sum(conflicts[q].values()), 'unmatched_verdicts': sum(unmatched[q].values())}
     ok("P39/P63/P150/P163 a seal's reconciliation", all(r[k] == n for k, n in figures.items()) and r['clicks'] == r['attempts'] - r['invalid'] - r['duplicates'] - r['voided'] + r['prior_period_clicks'], q, r, figures)
     ok('P40/P41 hashes', len(set(F['seals'][q])) == 1 and hashlib.sha256(F['seals'][q][0]).hexdigest() == p['seal_hash'] and p['previous_seal_hash'] == previous, q)
-    previous, cost = p['seal_hash'], Counter({adv: 0 for adv, cs in credited[q].items() if cs})
+    previous, cost = p['seal_hash'], Counter({adv: 0 for adv, cs in credited[q].items() if cs} | dict.fromkeys(overdelivery[q], 0))
     for (adv, _, _), s in want.items():
         cost[adv] += s[2]
     ok('P46/P138 one invoice each', sorted(int(i['advertiser_id']) for i in F['invoices'][q][:-1]) == sorted(cost), q)
     for i in F['invoices'][q][:-1]:
         adv, number = int(i['advertiser_id']), number + 1
         credit = sum(c['amount_micros'] for c in credited[q].get(adv, []))
-        running[adv] += cost[adv] - credit
+        excess = overdelivery[q].get(adv, 0)
+        ok('budgets: overdelivery equals the model', (i.get('overdelivery_micros') or 0) == excess, i, excess)
+        running[adv] += cost[adv] - credit - excess
         whole, rest = divmod(running[adv], 10000)
         due = whole + (rest > 5000 or rest == 5000 and whole % 2) - asked[adv]
         asked[adv] += due
         invoice[q, adv] = i
-        ok('P40/P45/P138 an invoice equals the model', (i['number'], i['cost_micros'], i.get('credits_micros', 0), i['amount_due']) == (number, cost[adv], credit, due) and due * 10000 == cost[adv] - credit + i['rounding_micros'], i, due)
+        ok('P40/P45/P138 an invoice equals the model', (i['number'], i['cost_micros'], i.get('credits_micros', 0), i['amount_due']) == (number, cost[adv], credit, due) and due * 10000 == cost[adv] - credit - excess + i['rounding_micros'], i, due)
     sheet = lambda name: list(csv.DictReader(io.StringIO(F['downloads'][f'/v1/periods/{q}/{name}.csv'].decode())))
     ok('P160 the journal', {(r['service_period'], r['reason']): (int(r['clicks']), int(r['voided']), int(r['cost_micros'])) for r in sheet('journal') if r['type'] == 'clicks'} == journal[q]
        and sum(int(r['credits_micros']) for r in sheet('journal') if r['type'] == 'credits') == p['credits_micros'], q)

@@ -159,7 +159,7 @@ int connect(int s, const struct sockaddr *to, socklen_t size) {
 
 FOUND = """import clickledger.cli.local.LocalCluster;
 void main(String[] a) throws Exception {
-    var settings = Stream.of(a).skip(4).map(s -> s.split("=")).collect(Collectors.toMap(s -> s[0], s -> s[1]));
+    var settings = Stream.of(a).skip(4).map(s -> s.split("=", 2)).collect(Collectors.toMap(s -> s[0], s -> s[1]));
     LocalCluster.create(Path.of(a[0]), Integer.parseInt(a[1]),
             new LocalCluster.Shape(a[2].length(), a[3].isEmpty() ? null : Instant.parse(a[3]), settings, false, List.of(a[2].split(""))));
 }"""

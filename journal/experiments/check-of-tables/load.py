@@ -32,7 +32,7 @@ p.add_argument('--long', type=float, default=1, help='a factor on the length of 
 p.add_argument('--one-back', action='store_true', help='with --old: only one node goes back')
 p.add_argument('--story', help='FILE:NAME, a function that takes the place of the heavy faults. The load ends with it')
 A = p.parse_args()
-settings = {'segment.rows': 3000, 'log.keep': '1m', **dict(s.split('=') for s in A.set)}
+settings = {'segment.rows': 3000, 'log.keep': '1m', **dict(s.split('=', 1) for s in A.set)}
 if A.real:
     settings['billing.grace'] = '%ds' % ((time.time() + 25 + A.seconds * 0.4) % 86400)
 C = Cluster(A.nodes, None if A.real else ms(A.start), settings, proxy=True, keep=A.keep, disks='disk' in A.light, release=A.old or CLI, regions=A.regions)
@@ -58,7 +58,7 @@ def ask(R, kind, method, path, body=None, meta=None, node=None, timeout=9, **mor
     node = node or R.choice([i for i in C.ids if len(under_way[i]) < 10 and time.time() > refused.get(i, 0) + 0.2] or C.ids)  # A paused node must not hold all threads.
     under_way[node].append(1)
     a = time.time()
-    status, data = C.raw(node, method, path, body, timeout=timeout, **more)
+    status, data = C.raw(node, method, path, body, timeout=timeout, **{'token': getattr(R, 'token', None), **more})
     under_way[node].pop()
     if status == -1:
         refused[node] = a
@@ -686,14 +686,14 @@ def archive(seals):
 
 
 WRITERS = 8
-F = {}
-if A.story:
-    exec(compile(open(file := A.story.split(':')[0]).read(), file, 'exec'))
+F, more_jobs = {}, []
 try:
+    if A.story:
+        exec(compile(open(file := A.story.split(':')[0]).read(), file, 'exec'))
     jobs = ([light, heavy, collector, repeater] + [writer] * WRITERS + [judge, backfiller, accountant, dashboards, explainer, finance] * 2 + [dashboards, feed, lambda R: feed(R, 1), analyst, tokens]
             + [lambda R, k=k: spend(R, k) for k in range(3)] + [lambda R, i=i: watcher(R, i) for i in C.ids] + [ticker] * (not A.real))
     jobs += [by_java(job) for job in [writer] * 6 + [bulk, repeater, judge, backfiller, dashboards, dashboards, lambda R: watcher(R, None)]] * A.java
-    threads = [threading.Thread(target=loop, args=(job, k), daemon=True) for k, job in enumerate(jobs)]
+    threads = [threading.Thread(target=loop, args=(job, k), daemon=True) for k, job in enumerate(jobs + more_jobs)]
     t0 = time.time()
     [t.start() for t in threads]
     stop.wait(A.seconds)
