@@ -120,7 +120,13 @@ def lose_a_node(R):
     until('its replicas have moved', lambda: not any(i in s['voters'] for s in roster()['shards']), 120)
     power.cut([other]); up(C.ids); C.ready(120)
     faults.append(('lost', [i], began, time.time()))
-    return lambda: until('it is resumed', lambda: duty() == 'active')
+
+    def resumed():
+        """That takes 30 s in which it answers and the control shard keeps its leader, so the light faults rest."""
+        usual_light, A.light = A.light, 'none'
+        until('it is resumed', lambda: duty() == 'active', 60)
+        A.light = usual_light
+    return resumed
 
 
 def disks(R):
@@ -129,9 +135,9 @@ def disks(R):
         usual(R, 'tables')
         power_cut(C.ids)
         time.sleep(4)
-        rate, A.rate, day_s[0], far = A.rate, 150, 0.3, ms(A.start) + 68 * DAY
+        rate, A.rate, day_s[0], far = A.rate, 150, 0.3, ms(A.start) + 66 * DAY
         wait(lambda: clock[0] > far, 60)
-        A.rate, day_s[0] = rate, 30
+        A.rate, day_s[0] = rate, 100
         power_cut([leader(R)])
         resumed = lose_a_node(R)
         minio, began = int(os.environ['MINIO_PID']), time.time()
