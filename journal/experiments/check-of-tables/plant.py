@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that check.py catches errors: plants one at a time in a record, and expects more violations of a certain rule than without it.
 
-  python3 plant.py run.pickle        # A short record is quickest. Exits 1 if an error goes unseen.
+  python3 plant.py run.pickle [PATTERN]       # A short record is quickest. Exits 1 if an error goes unseen. Those of budgets and columns need a record that has them.
 """
 import concurrent.futures, json, os, re, subprocess, sys
 
@@ -116,6 +116,7 @@ if __name__ == '__main__':
         out = subprocess.run([sys.executable, os.path.join(os.path.dirname(os.path.abspath(__file__)), 'check.py'), sys.argv[1], *more], capture_output=True, text=True)
         return {rule: int(n) for rule, n in re.findall(r'^VIOLATED (.*) (\d+) of \d+$', out.stdout, re.M)}
 
+    PLANTS = {name: plant for name, plant in PLANTS.items() if re.search(''.join(sys.argv[2:]), name)}
     before, unseen = violations(), 0
     with concurrent.futures.ThreadPoolExecutor(3) as pool:
         for (name, (wanted, _)), after in zip(PLANTS.items(), pool.map(lambda name: violations('--plant', name), PLANTS)):

@@ -76,7 +76,7 @@ def seal(totals):
     require(period, 'the day is sealed')
     say('PEAK sealed', period['clicks'], period['recount'])
     got = {int(i['advertiser_id']): [i['clicks'], i['voided'], i['cost_micros']] for i in c.pages(f'/v1/periods/{day}/invoices', 'invoices')}
-    wrong = [(a, got.get(a), t) for a, t in enumerate(totals) if got.pop(a, [0, 0, 0]) != t]
+    wrong = [(a, billed, t) for a, t in enumerate(totals) if (billed := got.pop(a, [0, 0, 0])) != t]
     require(not wrong and not got, "each invoice equals the senders' record", wrong[:3], got)
     require(not period['recount']['adjustments'] and not c.get('/v1/health')['mends'], 'no adjustment and no mend', c.get('/v1/health')['mends'])
     require(wait(lambda: not problems(c, 1), 30, 1), 'healthy in the end', problems(c, 1))
