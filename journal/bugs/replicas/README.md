@@ -149,3 +149,4 @@
 - [A void file's preview and its sending counted other bad rows](2027-01-10-preview-and-sending-count-other-bad-rows.md)
 - [A lagging archive was encoded twice](2027-01-10-archive-encoded-twice.md)
 - [A replica's stop waited for a copy that got no answer](stop-waited-for-a-lost-copy.md)
+- [Open: a backfill's search met an expired locator, and its replica restarted](2027-01-10-backfill-meets-an-expired-locator.md)

@@ -231,6 +231,8 @@ for cid, rows in rows_of.items():
         v = v if v and stamp - v['held'] <= 62 * DAY else None
         r = r if r and stamp - r['held'] <= 62 * DAY else None
         if action == 'void':
+            if r and stamp - r['stamp'] <= DAY:  # Any void with its key, also a rejected one.
+                r['ended'] = stamp
             if v and (v['t'], v['adv']) != (t, adv):
                 out = 'rejected'
             elif v:
@@ -246,8 +248,6 @@ for cid, rows in rows_of.items():
                     waiting.append(v)
                 if out != 'rejected':
                     void_keys[vid] = row.void = v
-                    if r and stamp - r['stamp'] <= DAY:
-                        r['ended'] = stamp
                     if author.startswith('rule:'):
                         ok('P68 a rule voids a click once', rule_voids[int(author[5:])].setdefault((cid, t), v) is v, rows)
             if v['waits'] and out in ('pending', 'duplicate') and t is not None and stamp - t > 60 * DAY:
