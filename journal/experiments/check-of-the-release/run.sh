@@ -44,8 +44,8 @@ part() {
 git log -1 --format='%h %s'
 part disks & beside=$!
 part regions || failed=1
-part peak || failed=1
 wait $beside || failed=1
+part peak || failed=1
 umount -q "$TMPDIR"/*/c/node-? 2>/dev/null
 rm -rf "$TMPDIR"
 echo "$([[ $failed == 0 ]] && echo PASSED || echo FAILED) after $SECONDS s"
