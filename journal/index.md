@@ -157,6 +157,7 @@
 
 ## Checking
 
+- [The check of every promise of 0.5.0](measurements/check-of-0.5.0.md)
 - [A check of healing and of recent days first](measurements/check-of-healing-and-recent-days.md)
 - [The check of files, maps and columns](measurements/2027-01-10-check-of-files-maps-and-columns.md)
 - [The check over three regions](measurements/2027-01-10-check-over-three-regions.md)
