@@ -2,7 +2,7 @@
 
 A model that wrote none of the product recorded what clients sent and got back while real nodes failed under load, and held the records against the promises.
 
-**No record shows a lost click, a double count, a read that went back or a wrong bill.** On the release's code, e31449b9, the parts `regions` and `peak` passed.
+**No complete record shows a lost click, a double count, a read that went back or a wrong bill.** On the release's code, e31449b9, the parts `regions` and `peak` passed.
 **The part `disks` failed there, since its seals took too long, and that left most of its record unchecked.** Its last whole record is of 75002abc.
 
 ```sh
