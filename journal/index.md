@@ -233,6 +233,7 @@
 - [0.4.0 against its targets](measurements/release-0.4.0-targets.md)
 - [The newest snapshot's age at the peak](measurements/snapshot-age-at-the-peak.md)
 - [The scripts of the known bugs, run on 0.4.1](measurements/the-known-bugs-scripts-on-0.4.1.md)
+- [The scripts of the known bugs, run on 0.5.0](measurements/the-known-bugs-scripts-on-0.5.0.md)
 - [The independent check of commands and connectors](measurements/check-of-commands-and-connectors.md)
 - [The check of the operator's tools in pairs](measurements/check-of-operator-tools-in-pairs.md)
 - [The check of restores under load, and of unmatched verdicts](measurements/check-of-restores-under-load-and-unmatched-verdicts.md)
