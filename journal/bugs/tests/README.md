@@ -27,3 +27,4 @@
 - [The simulation held a read to a lost history](2027-01-10-read-held-to-a-lost-history.md)
 - [A test copied the disk of a paused node that still ran](2027-01-10-paused-node-ran-on.md)
 - [CI's jobs spoiled each other's downloads](2027-01-10-ci-jobs-spoiled-each-others-downloads.md)
+- [Two tests started the same fixture at once](2027-01-10-two-copies-of-a-fixture.md)

@@ -21,11 +21,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 is started on this build, while the others run an older release in a format version that this one doesn't write. */
 @StartsFirst
+@ResourceLock(Fixture.BOOT_MARKS)
 class BesideOlderNodesTest {
     /** Longer than a node looks for older ones. */
     private static final Duration LONG_ENOUGH_TO_GO_ON = Duration.ofSeconds(7);

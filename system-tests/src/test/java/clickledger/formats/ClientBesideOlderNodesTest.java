@@ -24,9 +24,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** The Java client halfway through an upgrade, when only node 1 takes packed clicks. */
 @StartsFirst
+@ResourceLock(Fixture.BOOT_MARKS)
 class ClientBesideOlderNodesTest {
     @TempDir
     Path folder;

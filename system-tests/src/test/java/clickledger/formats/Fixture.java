@@ -19,6 +19,9 @@ import java.util.zip.ZipInputStream;
 
 /** Unpacks the folder of a local cluster that a release wrote, and changes nothing in it but addresses and memory. */
 final class Fixture {
+    /** A test that starts a fixture locks this. Two copies of one cluster on a machine would share their nodes' boot marks. */
+    static final String BOOT_MARKS = "the fixtures' boot marks";
+
     /** A cluster's ports differ in their last two digits. */
     private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d{2,3}(\\d\\d)");
 

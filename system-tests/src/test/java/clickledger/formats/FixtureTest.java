@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +47,7 @@ import tools.jackson.databind.json.JsonMapper;
  * release's folder after 0.2.0 ran on it and took a backup. {@code format-1} is of the builds with format version 1. Their tokens are good for nothing else.
  */
 @StartsFirst
+@ResourceLock(Fixture.BOOT_MARKS)
 class FixtureTest {
     private static final Instant NOW = Instant.parse("2027-01-06T11:00:00Z");
     private static final long COST_MICROS = 12_345;
