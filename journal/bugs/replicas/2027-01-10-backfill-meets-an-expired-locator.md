@@ -13,4 +13,4 @@ The replica could lead again 0.5 s later. Every answer and bill of those records
 The cause is from reading, since a refusal has no stack. `BackfillProbe` searches the history as it stood when the request came. If a segment passes its 62 days meanwhile, its locator is deleted, and the read is refused as
 `UNAVAILABLE`. `LookupFailures` stops the replica for every failure but `OVERLOADED`. On a real clock that takes a search that reads a locator in the moment of its expiry.
 
-Refusing only the request would do. That was not tried, and there is no test.
+Refusing only the request would do, but other failures have the same code and may need the restart. `BackfillWorkTest.aSearchThatMeetsAnExpiredFileCostsOnlyItsRequest` plants the refusal, and is marked `@KnownIssue`.

@@ -6,6 +6,7 @@ import static clickledger.core.model.ItemStatus.DUPLICATE;
 import static clickledger.core.model.ItemStatus.PENDING;
 import static clickledger.storage.clicks.LoneShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import clickledger.core.clicks.ClickShard;
@@ -112,6 +113,26 @@ class BackfillWorkTest {
         assertThat(shard.store(row("c"), row("new"))).containsExactly(DUPLICATE, ACCEPTED);
 
         assertThat(history.idsRead).as("ids read on the loop").isZero();
+    }
+
+    @Test
+    @KnownIssue(failsWith = "the replica stopped")
+    void aSearchThatMeetsAnExpiredFileCostsOnlyItsRequest() {
+        shard.store(click("c"));
+        shard.advanceTo(START_MS + 3 * DAY_MS);
+        shard.settle();
+        shard.restart();
+        shard.settle();
+        history.beforeIdRead = () -> {
+            history.beforeIdRead = () -> {};
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "its file was retired while it was being read");
+        };
+
+        CompletableFuture<?> answer = shard.send(LoneShard.request(List.of(row("c"))));
+
+        assertThatCode(() -> shard.loop().run(100)).as("the replica stopped").doesNotThrowAnyException();
+        assertThat(answer).isDone();
+        assertThat(shard.store(row("c"))).containsExactly(DUPLICATE);
     }
 
     @ParameterizedTest

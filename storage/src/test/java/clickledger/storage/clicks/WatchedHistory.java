@@ -23,6 +23,7 @@ final class WatchedHistory {
     long idsRead;
 
     Runnable beforeStep = () -> {};
+    Runnable beforeIdRead = () -> {};
 
     private record Counting(Seeker seeker, String clickId, long fromMs, long toMs, Runnable count) implements Seeker {
         @Override
@@ -49,7 +50,10 @@ final class WatchedHistory {
                                         .map(seeker -> counting((Seeker) seeker))
                                         .toList();
                     }
-                    idsRead += method.getName().matches("idAt|attemptAt") ? 1 : 0;
+                    if (method.getName().matches("idAt|attemptAt")) {
+                        idsRead++;
+                        beforeIdRead.run();
+                    }
                     if (type == IdIndex.Factory.class && method.getName().equals("open")) {
                         arguments[2] = watched(ArchivedRows.class, (ArchivedRows) arguments[2]);
                     }
