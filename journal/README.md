@@ -17,7 +17,7 @@ describes the product as it is.
 9. [Writing each click once](decisions/write-each-click-once.md): the bold design that lost.
 10. [The simulation](decisions/simulation.md), which runs the code that ships under seeded faults.
 
-For today's speed, and what stands in the way of more, see [the click path](decisions/click-path-of-0.5.0.md), [thirty machines](measurements/thirty-machines-0.5.0.md) and [three regions](measurements/three-regions.md).
+For today's speed, and what stands in the way of more, see [the targets](measurements/release-0.5.0-targets.md), [the click path](decisions/click-path-of-0.5.0.md), [thirty machines](measurements/thirty-machines-0.5.0.md) and [three regions](measurements/three-regions.md).
 
 ## The rest
 

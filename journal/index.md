@@ -247,6 +247,7 @@
 
 - [The figures of release 0.5.0](measurements/release-0.5.0-figures.md)
 - [Figures that have left the manual](measurements/figures-that-left-the-manual.md)
+- [0.5.0 against the design's targets](measurements/release-0.5.0-targets.md)
 - [Thirty machines, with the packed wire and the quick recount](measurements/thirty-machines-0.5.0.md)
 - [The seal and the jobs at two sizes, against their targets](measurements/jobs-at-two-sizes.md)
 - [What holds counts and clicks up around a cut](decisions/around-a-cut.md)
