@@ -12,7 +12,7 @@
 | Cores at 250,000/s, Java client | 1.5 | 2.40, 2.34, 1.93 | **2.24, 2.70, 2.11** | The compilers, on nodes 20 s old. Without them 1.39, 1.57, 1.39 (0.4.1: 1.58, 1.59, 1.35). JSON without them: 1.84, 2.33†, 1.56 (1.88, 2.97†, 1.96) |
 | 3,000 small senders on thirty machines, p99 | 75 ms | | 41, 49, **689** | [Full disks](thirty-machines-0.5.0.md) in the third run |
 
-† marks a contended host.
+† marks a contended host. For 0.4.1's second run of JSON that is a guess, from its round's wait of 26 s and its CPU.
 
 ## Method
 
