@@ -2,8 +2,8 @@
 
 A model that wrote none of the product recorded what clients sent and got back while real nodes failed under load, and held the records against the promises.
 
-**No complete record shows a lost click, a double count, a read that went back or a wrong bill.** On the release's code, e31449b9, the parts `regions` and `peak` passed.
-**The part `disks` failed there, since its seals took too long, and that left most of its record unchecked.** Its last whole record is of 75002abc.
+**No complete record shows a lost click, a double count, a read that went back or a wrong bill.** On the release's code, dd377c48, all three parts passed.
+An earlier run of the same product code had failed in `disks`, whose seals took too long on starved cores.
 
 ```sh
 PORT=7400 journal/experiments/check-of-the-release/run.sh FOLDER [regions] [disks] [peak]    # as root, from a checkout
@@ -56,12 +56,17 @@ Not covered: upgrades, growth, old or rolled-back disks, lost history, TLS, loss
 | **e31449b9** | `regions` | 239,807 | **Kept:** 2.0 million facts, 14 faults of links, regions and leaders, two kills and 41 detours |
 | **e31449b9** | `peak` | 31.5 million | **Kept:** 30,013,910 clicks billed to the micro. 21,259 modest clicks overtook the flood's. It shared its cores with `disks`, and reached 250,000 a second only through the kill and the leader's power cut |
 | **e31449b9** | `disks` | 100,532 of the sealed days | **Failed** |
+| **dd377c48**, seed 2 | `disks` | 322,982 | **Kept:** 2.9 million facts by 124 rules, and 76 seals |
+| **dd377c48**, seed 2 | `regions` | 360,194 | **Kept:** 2.8 million facts, 18 faults of links, regions and relays, and four kills |
+| **dd377c48**, seed 2 | `peak` | 31.5 million | **Kept:** 30,023,940 clicks billed to the micro. It held 250,000 a second or more in every phase until its flood reached its cap of 30 million clicks. So only the modest senders met the power cut of all nodes |
 
-In the last run the story had leapt 66 days. When the 128 s allowed for the seals were over, 69 of 73 days were sealed, and the next was being recounted. Asked about two minutes later, the cluster had sealed all by itself.
+The last three had 8 and 12 cores, which other tests shared at first, and the same limits. A second reader went through the script's corrections, and found them right. The fourth also shortened the story's leap from 68 days to 66, and slowed its clock afterwards.
+
+In the failed run the story had leapt 66 days. When the 128 s allowed for the seals were over, 69 of 73 days were sealed, and the next was being recounted. Asked about two minutes later, the cluster had sealed all by itself.
 The other two parts and a whole test run had shared its four cores; with fewer beside it, the seals had taken 48 to 123 s. The script reads only sealed days' archives, so the record lacks the rows of the last 195 s of its load, and 29 further rules
-failed. The first confirmed clicks that it misses are from the first unsealed day; the other failures were not traced one by one. It was not run again. `run.sh` now runs `peak` after the others, as it had at 75002abc, and no limit has changed.
+failed. The first confirmed clicks that it misses are from the first unsealed day; the other failures were not traced one by one. `run.sh` now runs `peak` after the others, as it had at 75002abc, and no limit has changed.
 
-In each `regions` run one cut of a border lasted 18 s with no kill near it. Confirmations paused for at most 1.2, 1.7 and 2.5 s at any node, and counts for 2.6, 2.5 and 4.7 s. All three runs had the same seed, and so the same cuts.
+In each of the first three `regions` runs one cut of a border lasted 18 s with no kill near it. Confirmations paused for at most 1.2, 1.7 and 2.5 s at any node, and counts for 2.6, 2.5 and 4.7 s. All three runs had the same seed, and so the same cuts.
 
 ## Found
 
