@@ -17,7 +17,7 @@ class BackfillSimulationTest {
                                 .boxed()
                                 .toList(),
                         seed -> "-Dbackfill.seed=" + seed + " -Dbackfill.schedules=1",
-                        seed -> new Schedule(seed).withBackfills().run()))
+                        seed -> new FaultSchedule(seed).withBackfills().run()))
                 .allMatch(outcome -> outcome.confirmed() > 0 && outcome.seals() > 0);
     }
 
@@ -28,14 +28,14 @@ class BackfillSimulationTest {
                                 .boxed()
                                 .toList(),
                         seed -> "-Dbackfill.seed=" + seed + " -Dbackfill.schedules=1",
-                        seed -> GrowthTest.run(seed, Schedule::withBackfills)))
+                        seed -> GrowthTest.run(seed, FaultSchedule::withBackfills)))
                 .anyMatch(births -> births > 0);
     }
 
     @Test
     void backfilledDaysAreOffloadedAndALaterBackfillNeedsNoBucket() {
         OffloadScript script = new OffloadScript(FIRST_SEED, Setup.small(4, false, 40));
-        Schedule schedule = script.schedule.withBackfills();
+        FaultSchedule schedule = script.schedule.withBackfills();
         script.age(40);
         script.offloadAll();
         script.awaitEviction();

@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 class BackupContinuityTest {
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
     private final BackupFolder folder = new BackupFolder(disk);
-    private final Schedule first = found(1);
-    private final Schedule second = found(2);
+    private final FaultSchedule first = found(1);
+    private final FaultSchedule second = found(2);
 
     @Test
     void aClusterThatLacksTheSnapshotsSealIsRefusedBeforeAnythingIsPruned() throws IOException {
@@ -114,7 +114,7 @@ class BackupContinuityTest {
         backUpIdle(first);
     }
 
-    private static void moveAd(Schedule schedule, long version) {
+    private static void moveAd(FaultSchedule schedule, long version) {
         BudgetChange move = new BudgetChange(7, 1, version, new BudgetChange.Membership(3));
         new Inspector(schedule.world())
                 .ask(
@@ -139,8 +139,8 @@ class BackupContinuityTest {
 
     @Test
     void theRetractionOfAnotherRuleDoesNotStandInForTheSnapshots() throws IOException {
-        Schedule putBack = found(1);
-        for (Schedule schedule : List.of(first, putBack)) {
+        FaultSchedule putBack = found(1);
+        for (FaultSchedule schedule : List.of(first, putBack)) {
             createRule(schedule, "one");
             createRule(schedule, "two");
         }
@@ -206,17 +206,17 @@ class BackupContinuityTest {
         assertRefused(second, "whose backups");
     }
 
-    private static Schedule found(long seed) {
-        return new Schedule(seed, Setup.small(1024, false, 100), UnaryOperator.identity());
+    private static FaultSchedule found(long seed) {
+        return new FaultSchedule(seed, Setup.small(1024, false, 100), UnaryOperator.identity());
     }
 
-    private static void createRule(Schedule schedule, String key) {
+    private static void createRule(FaultSchedule schedule, String key) {
         long nowMs = schedule.world().spec().createdAtMs();
         RuleTerms terms = new RuleTerms(new ClickFilter(1L, null, null, nowMs, nowMs + 1000), null, null, null);
         new Inspector(schedule.world()).ask(ShardId.CONTROL, new RuleRequests.Create(key, terms, key));
     }
 
-    private static void createTokens(Schedule schedule, String stem, int count) {
+    private static void createTokens(FaultSchedule schedule, String stem, int count) {
         Inspector inspector = new Inspector(schedule.world());
         for (int i = 0; i < count; i++) {
             String sha256 =
@@ -225,7 +225,7 @@ class BackupContinuityTest {
         }
     }
 
-    private void backUpIdle(Schedule schedule) throws IOException {
+    private void backUpIdle(FaultSchedule schedule) throws IOException {
         Runnable idle = () -> schedule.world().scheduler().runFor(100);
         new Backup(new SimulatedBackupSource(schedule, idle), folder, _ -> {}).take(1, false);
     }
@@ -241,7 +241,7 @@ class BackupContinuityTest {
         outgrowTheSnapshotsLogs(second);
     }
 
-    private void outgrowTheSnapshotsLogs(Schedule schedule) throws IOException {
+    private void outgrowTheSnapshotsLogs(FaultSchedule schedule) throws IOException {
         Snapshot snapshot = folder.read("000001");
         Inspector inspector = new Inspector(schedule.world());
         for (ShardId shard : snapshot.spec().initialMap().allShards()) {
@@ -252,17 +252,17 @@ class BackupContinuityTest {
         }
     }
 
-    private static void seal(Schedule schedule) {
+    private static void seal(FaultSchedule schedule) {
         int day = schedule.world().spec().firstPeriod();
         schedule.sendThenSkip(1, Duration.ofHours(36).toMillis());
         new Inspector(schedule.world()).await(ShardId.CONTROL, new GetPeriod(day), status -> status.seal() != null);
     }
 
-    private void backUp(Schedule schedule, int keep) throws IOException {
+    private void backUp(FaultSchedule schedule, int keep) throws IOException {
         new Backup(new SimulatedBackupSource(schedule, 0), folder, _ -> {}).take(keep, false);
     }
 
-    private void assertRefused(Schedule schedule, String why) {
+    private void assertRefused(FaultSchedule schedule, String why) {
         List<String> before = disk.paths(".*");
         assertThatException().isThrownBy(() -> backUp(schedule, 1)).withMessageContaining(why);
         assertThat(disk.paths(".*")).isEqualTo(before);

@@ -39,7 +39,7 @@ final class BadLinkSchedule {
 
     private record Pair(int node, ShardId shard) {}
 
-    private final Schedule schedule;
+    private final FaultSchedule schedule;
     private final World world;
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -63,7 +63,7 @@ final class BadLinkSchedule {
                 spec.salting(),
                 spec.hashKey(),
                 512);
-        schedule = new Schedule(seed, new Setup(onRealClocks, drawn.nodes(), false, 1), UnaryOperator.identity());
+        schedule = new FaultSchedule(seed, new Setup(onRealClocks, drawn.nodes(), false, 1), UnaryOperator.identity());
         world = schedule.world();
         scheduler = world.scheduler();
         random = scheduler.random();

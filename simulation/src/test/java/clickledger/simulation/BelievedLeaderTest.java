@@ -50,7 +50,7 @@ class BelievedLeaderTest {
     private static final ShardId LEDGER = SETUP.spec().initialMap().ledgerShardOf(1);
 
     private final Trigger trigger = new Trigger(Trigger.Role.LEADER, 0);
-    private Schedule schedule;
+    private FaultSchedule schedule;
     private World world;
     private Inspector inspector;
     private boolean wrong;
@@ -291,7 +291,7 @@ class BelievedLeaderTest {
     }
 
     private void start(UnaryOperator<Replica.Factory> tamper) {
-        schedule = new Schedule(0, SETUP, tamper);
+        schedule = new FaultSchedule(0, SETUP, tamper);
         world = schedule.world();
         inspector = new Inspector(world);
         world.nodes().forEach(SimulatedNode::noteWrongState);

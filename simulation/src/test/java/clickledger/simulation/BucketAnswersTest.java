@@ -36,7 +36,7 @@ class BucketAnswersTest {
         Object answer(String method, Object key, Callable<Object> sound) throws Exception;
     }
 
-    private final Schedule schedule = new Schedule(0);
+    private final FaultSchedule schedule = new FaultSchedule(0);
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
     private final BlobStore bucket = new SimulatedBucket(new BackupFolder(disk).store(), () -> {}, () -> false);
     private Fault fault = NONE;
@@ -282,7 +282,7 @@ class BucketAnswersTest {
 
     private void restore() throws IOException {
         Restore restore = Restore.of(folder, null, Map.of("offload.url", "unused"));
-        new Schedule(0, Setup.draw(0).withSpec(restore.snapshot().spec()), UnaryOperator.identity())
+        new FaultSchedule(0, Setup.draw(0).withSpec(restore.snapshot().spec()), UnaryOperator.identity())
                 .world()
                 .restore(restore);
     }

@@ -36,7 +36,7 @@ class BucketBackupTest {
     }
 
     static final class Run {
-        private final Schedule schedule;
+        private final FaultSchedule schedule;
         private final SplittableRandom random;
         private final SimulatedDisk disk;
         private final BackupFolder folder;
@@ -45,7 +45,7 @@ class BucketBackupTest {
         private boolean paused;
 
         Run(long seed) {
-            schedule = new Schedule(seed);
+            schedule = new FaultSchedule(seed);
             random = schedule.world().scheduler().random().split();
             disk = new SimulatedDisk(random.split());
             folder = new BackupFolder(new SimulatedBucket(

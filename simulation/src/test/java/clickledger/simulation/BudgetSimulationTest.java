@@ -23,7 +23,8 @@ class BudgetSimulationTest {
     @Test
     void everyScheduleKeepsEveryInvariant() {
         assertThat(run(SCHEDULES, seed -> {
-                    Schedule schedule = new Schedule(seed).withBudgets().withBackfills();
+                    FaultSchedule schedule =
+                            new FaultSchedule(seed).withBudgets().withBackfills();
                     int seals = schedule.run().seals();
                     Inspector inspector = new Inspector(schedule.world());
                     return IntStream.range(0, seals)
@@ -42,7 +43,7 @@ class BudgetSimulationTest {
 
     @Test
     void soDoesEveryScheduleInWhichTheShardsGrow() {
-        assertThat(run(Math.ceilDiv(SCHEDULES, 10), seed -> GrowthTest.run(seed, Schedule::withBudgets)))
+        assertThat(run(Math.ceilDiv(SCHEDULES, 10), seed -> GrowthTest.run(seed, FaultSchedule::withBudgets)))
                 .anyMatch(births -> births > 0);
     }
 

@@ -48,7 +48,7 @@ class CopiedFileTest {
     /** The nodes on which no merge ends. */
     private Set<Integer> slow = Set.of(2, 3);
 
-    private final Schedule schedule = new Schedule(
+    private final FaultSchedule schedule = new FaultSchedule(
             Long.getLong("wrong.seed", 0), SETUP, real -> (context, checkpoint) -> open(real, context, checkpoint));
     private final World world = schedule.world();
     private final Group group = world.group(SHARD);

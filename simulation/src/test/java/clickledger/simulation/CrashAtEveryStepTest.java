@@ -44,7 +44,7 @@ class CrashAtEveryStepTest {
     }
 
     private static List<String> run(Crash crash) {
-        Schedule schedule = new Schedule(0, Setup.small(16, true, 40), UnaryOperator.identity());
+        FaultSchedule schedule = new FaultSchedule(0, Setup.small(16, true, 40), UnaryOperator.identity());
         World world = schedule.world();
         List<String> steps = new ArrayList<>();
         for (SimulatedNode node : world.nodes()) {

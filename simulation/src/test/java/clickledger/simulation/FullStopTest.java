@@ -66,7 +66,7 @@ class FullStopTest {
     }
 
     private static final class Story {
-        private final Schedule schedule;
+        private final FaultSchedule schedule;
         private final World world;
         private final Scheduler scheduler;
         private final Timekeeper time;
@@ -77,13 +77,13 @@ class FullStopTest {
                     .filter(setup -> !setup.spec().manualClock())
                     .findFirst()
                     .orElseThrow();
-            schedule = new Schedule(seed, drawn, UnaryOperator.identity());
+            schedule = new FaultSchedule(seed, drawn, UnaryOperator.identity());
             world = schedule.world();
             scheduler = world.scheduler();
             time = schedule.time();
         }
 
-        Schedule.Outcome run(Consumer<Story> stops) {
+        FaultSchedule.Outcome run(Consumer<Story> stops) {
             time.setOperatorAway(true);
             schedule.faults().awaitRecovery();
             schedule.work(20, 1);

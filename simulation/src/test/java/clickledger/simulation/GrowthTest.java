@@ -32,9 +32,9 @@ class GrowthTest {
         assertThat(births).isGreaterThanOrEqualTo(SCHEDULES / 2);
     }
 
-    static int run(long seed, UnaryOperator<Schedule> variant) {
+    static int run(long seed, UnaryOperator<FaultSchedule> variant) {
         Ambush ambush = new Ambush();
-        Schedule schedule = variant.apply(new Schedule(
+        FaultSchedule schedule = variant.apply(new FaultSchedule(
                 seed,
                 Setup.draw(seed),
                 real -> ambush.around(EntryLimit.draw(seed).apply(real))));
@@ -65,7 +65,7 @@ class GrowthTest {
     /** Strikes at the steps of a hand-over. Most schedules have no fault before their first fence, since few would reach it otherwise. */
     private static final class Ambush {
         final Set<ShardId> fenced = new HashSet<>();
-        Schedule schedule;
+        FaultSchedule schedule;
         private boolean started;
 
         Replica.Factory around(Replica.Factory real) {

@@ -48,7 +48,7 @@ final class HandOverScript {
 
     private static final long QUARTER = KeyRange.ALL.end() / 4;
 
-    final Schedule schedule;
+    final FaultSchedule schedule;
     final World world;
     final Inspector inspector;
     final GrowthOperator operator;
@@ -99,7 +99,7 @@ final class HandOverScript {
     }
 
     HandOverScript(UnaryOperator<Replica.Factory> bug) {
-        schedule = new Schedule(0, setup(), real -> gated(bug.apply(real)));
+        schedule = new FaultSchedule(0, setup(), real -> gated(bug.apply(real)));
         world = schedule.world();
         world.onStart((node, _, _, shards) -> routers.put(node.id(), shards));
         inspector = new Inspector(world);

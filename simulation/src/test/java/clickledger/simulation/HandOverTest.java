@@ -357,7 +357,7 @@ class HandOverTest {
         HandOverScript.Gate fence = script.growUpTo(PARENT, HandOver.Fence.class);
         Snapshot planned =
                 folder.read(new Backup(source, folder, _ -> {}).take(9, false).snapshot());
-        Schedule.Confirmed beforeFence = script.schedule.confirmed();
+        FaultSchedule.Confirmed beforeFence = script.schedule.confirmed();
         script.send(script.staying());
         HandOverScript.Gate release = script.hold(PARENT, HandOver.Release.class);
         fence.open();
@@ -400,8 +400,10 @@ class HandOverTest {
     }
 
     private static void runRestored(
-            HandOverScript old, BackupFolder folder, Snapshot snapshot, Schedule.Confirmed before) throws IOException {
-        Schedule restored = new Schedule(0, HandOverScript.setup().withSpec(snapshot.spec()), UnaryOperator.identity());
+            HandOverScript old, BackupFolder folder, Snapshot snapshot, FaultSchedule.Confirmed before)
+            throws IOException {
+        FaultSchedule restored =
+                new FaultSchedule(0, HandOverScript.setup().withSpec(snapshot.spec()), UnaryOperator.identity());
         restored.world().restore(Restore.of(folder, ForgedSnapshots.add(folder, snapshot), Map.of()));
         restored.continueFrom(old.schedule, snapshot.completeThroughMs(), before);
         RestoreTest.accept(restored.world(), new Gap.Accept(snapshot.completeThroughMs(), "test"));

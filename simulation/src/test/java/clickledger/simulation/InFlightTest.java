@@ -33,7 +33,7 @@ class InFlightTest {
         Lookups lookups = new Lookups();
         Setup drawn = Setup.draw(seed);
         Setup sound = new Setup(drawn.spec(), drawn.nodes(), false, drawn.clickIds());
-        Schedule schedule = new Schedule(seed, sound, lookups::countIn).inBursts();
+        FaultSchedule schedule = new FaultSchedule(seed, sound, lookups::countIn).inBursts();
         schedule.world().network().lengthen(5 + 15 * (int) (seed % 3));
         var _ = (seed % 4 == 0 ? schedule.withBackfills() : schedule).run();
         assertThat(lookups.again).as("entries whose findings did not hold").isZero();

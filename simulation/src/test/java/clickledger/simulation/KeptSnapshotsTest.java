@@ -38,7 +38,7 @@ class KeptSnapshotsTest {
     private static final String RUN = "passing.run";
     private static final byte[] CONTENT = {1, 2, 3};
 
-    private final Schedule schedule = new Schedule(0);
+    private final FaultSchedule schedule = new FaultSchedule(0);
     private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
     private final BlobStore bucket = new SimulatedBucket(new BackupFolder(disk).store(), () -> {}, () -> false);
 

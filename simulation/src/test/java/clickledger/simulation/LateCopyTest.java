@@ -39,7 +39,7 @@ class LateCopyTest {
     }
 
     private void releaseCopiesAfterTheCheck(long delayMs) {
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 0,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) -> takingNoCopyIfWrong(

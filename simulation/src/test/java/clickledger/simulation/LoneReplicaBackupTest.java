@@ -40,7 +40,7 @@ class LoneReplicaBackupTest {
     private Start start;
     private Instant completeThrough = Instant.EPOCH;
 
-    private final Schedule schedule = new Schedule(
+    private final FaultSchedule schedule = new FaultSchedule(
             0, Setup.small(16, false, 200), real -> (context, checkpoint) -> open(real, context, checkpoint));
     private final World world = schedule.world();
     private final SimulatedNode down = world.node(2);

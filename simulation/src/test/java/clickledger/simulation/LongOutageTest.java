@@ -44,7 +44,7 @@ class LongOutageTest {
 
     private static void run(long seed, Outage outage, String region, Layout layout) {
         Setup drawn = Setup.onTheRealClock().in(layout);
-        Schedule schedule = new Schedule(seed, drawn, factory -> factory);
+        FaultSchedule schedule = new FaultSchedule(seed, drawn, factory -> factory);
         World world = schedule.world();
         Timekeeper time = schedule.time();
         Writers writers = schedule.writers();

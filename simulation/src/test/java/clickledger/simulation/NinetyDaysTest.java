@@ -30,7 +30,7 @@ class NinetyDaysTest {
 
     @Test
     void checkpointsStayFlatWhileTheArchiveGrowsAndEveryDayIsStillExact() {
-        Schedule schedule = new Schedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
+        FaultSchedule schedule = new FaultSchedule(0, Setup.small(SEGMENT_ROWS, false, 1000), UnaryOperator.identity());
         World world = schedule.world();
         ReplicaDisk disk = world.group(ShardId.click(0)).members().getFirst().disk();
         List<Integer> checkpointBytes = new ArrayList<>();

@@ -42,7 +42,7 @@ final class OffloadScript implements SimulatedBuckets {
     private static final long DAY_MS = Duration.ofDays(1).toMillis();
     private static final int AGE_DAYS = 66;
 
-    final Schedule schedule;
+    final FaultSchedule schedule;
     final World world;
     final Inspector inspector;
     final SplittableRandom random;
@@ -68,7 +68,7 @@ final class OffloadScript implements SimulatedBuckets {
     }
 
     private OffloadScript(long seed, Setup setup, UnaryOperator<Replica.Factory> replicas) {
-        schedule = new Schedule(seed, setup, replicas);
+        schedule = new FaultSchedule(seed, setup, replicas);
         world = schedule.world();
         inspector = new Inspector(world);
         random = world.scheduler().random().split();

@@ -162,7 +162,7 @@ class OffloadSimulationTest {
     void aBackupLeavesThemOutAndTheRestoredClusterSharesTheBuckets() throws IOException {
         offloadSomeDays();
         SimulatedDisk disk = new SimulatedDisk(script.random.split());
-        Schedule.Confirmed confirmed = script.schedule.confirmed();
+        FaultSchedule.Confirmed confirmed = script.schedule.confirmed();
         Backup.Result backup = new Backup(
                         new SimulatedBackupSource(script.schedule, 0), new BackupFolder(disk), _ -> {})
                 .take(1, false);

@@ -29,7 +29,7 @@ class OutvotedStateTest {
     private boolean nextIsUndecodable;
     private Runnable whenOutvoted = () -> {};
 
-    private final Schedule schedule = new Schedule(
+    private final FaultSchedule schedule = new FaultSchedule(
             1,
             Setup.small(16, false, 200),
             real -> (context, checkpoint) ->

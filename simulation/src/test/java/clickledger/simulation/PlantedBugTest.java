@@ -58,7 +58,7 @@ class PlantedBugTest {
     }
 
     private static void readFromADeposedLeader(UnaryOperator<Replica.Factory> bug) {
-        Schedule schedule = new Schedule(0, Setup.small(16, false, 200), bug);
+        FaultSchedule schedule = new FaultSchedule(0, Setup.small(16, false, 200), bug);
         World world = schedule.world();
         Scheduler scheduler = world.scheduler();
         schedule.sendThenSkip(8, 1000);
@@ -90,7 +90,7 @@ class PlantedBugTest {
 
     private static boolean catches(long seed, PlantedBug bug) {
         try {
-            new Schedule(seed, Setup.draw(seed), bug::in).run();
+            new FaultSchedule(seed, Setup.draw(seed), bug::in).run();
             return false;
         } catch (Violation violation) {
             return violation.invariant() == brokenBy(bug);

@@ -303,7 +303,7 @@ class RecentDaysFirstTest {
 
     /** Old files come only in moments, so that faults and the voids of old clicks meet replicas that lack old files. */
     static void runWithFaults(long seed) {
-        Schedule schedule = new Schedule(seed);
+        FaultSchedule schedule = new FaultSchedule(seed);
         if (seed % 2 == 0) {
             schedule.withBackfills();
         }
@@ -373,7 +373,7 @@ class RecentDaysFirstTest {
     private static final class Story {
         static final int FILES_A_DAY = 4;
 
-        final Schedule schedule;
+        final FaultSchedule schedule;
         final Scheduler scheduler;
         final World world;
         final Writers writers;
@@ -386,8 +386,8 @@ class RecentDaysFirstTest {
         }
 
         Story(long seed, int nodes, int days, int format) {
-            schedule =
-                    new Schedule(seed, Setup.small(4, false, 1000).in(Layout.oneSite(nodes)), UnaryOperator.identity());
+            schedule = new FaultSchedule(
+                    seed, Setup.small(4, false, 1000).in(Layout.oneSite(nodes)), UnaryOperator.identity());
             world = schedule.world();
             world.beginWithFormat(format);
             scheduler = world.scheduler();

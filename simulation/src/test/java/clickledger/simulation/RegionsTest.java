@@ -41,13 +41,13 @@ class RegionsTest {
                 RegionsTest::runWithFaults);
     }
 
-    static Schedule.Outcome runWithFaults(long seed) {
+    static FaultSchedule.Outcome runWithFaults(long seed) {
         Setup drawn = Setup.draw(seed);
         SplittableRandom random = new SplittableRandom(~seed);
         List<String> orders = List.of("abc", "cab", "aabbc", "abcab", "cbbaa");
         String zones = orders.get(random.nextInt(orders.size()));
         Layout layout = Layout.regions(zones, zones.length());
-        return new Schedule(
+        return new FaultSchedule(
                         seed,
                         drawn.in(random.nextInt(3) == 0 ? layout.withRoundTrips(List.of(30, 70, 90)) : layout),
                         factory -> factory)
@@ -99,7 +99,7 @@ class RegionsTest {
     /** Five click shards don't divide among four nodes. */
     @Test
     void theNodeThatLeadsMostFollowsLeast() {
-        Schedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
+        FaultSchedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
         schedule.world().scheduler().runFor(120_000);
 
         assertThat(schedule.world().nodes().stream()
@@ -116,7 +116,7 @@ class RegionsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatReturnsCopiesTheArchiveFromItsOwnRegion(boolean isEmpty) {
-        Schedule schedule = busySchedule(0, Layout.regions("cbbaa", 5));
+        FaultSchedule schedule = busySchedule(0, Layout.regions("cbbaa", 5));
         World world = schedule.world();
         SimulatedNode node = world.node(5);
         node.kill();
@@ -159,7 +159,7 @@ class RegionsTest {
     /** Its heartbeats pass, and it applies all that it gets. But counts would wait for it. */
     @Test
     void aFollowerWhoseEntriesAreHeldUpIsRelieved() {
-        Schedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
+        FaultSchedule schedule = busySchedule(0, Layout.regions("aabbc", 5));
         World world = schedule.world();
         Group group = world.group(ShardId.click(1));
         int leader = group.leaders().getFirst().node().id();
@@ -214,7 +214,7 @@ class RegionsTest {
     })
     void aLostRegionStopsClicksForUnderThreeSecondsAndCountsForUnderFive(String zones, int replicas, String lost) {
         Runs.all(seeds(), seed -> "seed " + seed, seed -> {
-            Schedule schedule = busySchedule(seed, Layout.regions(zones, replicas));
+            FaultSchedule schedule = busySchedule(seed, Layout.regions(zones, replicas));
             World world = schedule.world();
             for (Group group : world.groups()) {
                 assertThat(group.members().stream()
@@ -234,7 +234,7 @@ class RegionsTest {
     @CsvSource({"1, 3", "2, 4", "1, 5", "4, 5"})
     void soDoAnyTwoMachinesOfFiveWithFiveReplicas(int one, int other) {
         Runs.all(seeds(), seed -> "seed " + seed, seed -> {
-            Schedule schedule = busySchedule(seed, Layout.regions("aabbc", 5));
+            FaultSchedule schedule = busySchedule(seed, Layout.regions("aabbc", 5));
             assertGoesOnWithout(
                     schedule,
                     List.of(schedule.world().node(one), schedule.world().node(other)));
@@ -242,9 +242,9 @@ class RegionsTest {
         });
     }
 
-    private static Schedule busySchedule(long seed, Layout layout) {
+    private static FaultSchedule busySchedule(long seed, Layout layout) {
         Setup setup = new Setup(Setup.shardsOfEachKind(layout.zones().size()), layout, false, 200);
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 seed,
                 setup,
                 _ -> Product.withRoster(Product.replicasWithRealOutbox(), World.founding(setup.spec(), layout)));
@@ -255,7 +255,7 @@ class RegionsTest {
         return schedule;
     }
 
-    private static void assertGoesOnWithout(Schedule schedule, List<SimulatedNode> lost) {
+    private static void assertGoesOnWithout(FaultSchedule schedule, List<SimulatedNode> lost) {
         World world = schedule.world();
         Scheduler scheduler = world.scheduler();
         long lostMs = scheduler.nowMs();

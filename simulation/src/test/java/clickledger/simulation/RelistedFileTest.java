@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class RelistedFileTest {
     private static final ShardId SHARD = ShardId.click(0);
 
-    private final Schedule schedule = new Schedule(0, Setup.small(4, false, 1000), UnaryOperator.identity());
+    private final FaultSchedule schedule = new FaultSchedule(0, Setup.small(4, false, 1000), UnaryOperator.identity());
     private final World world = schedule.world();
     private final Scheduler scheduler = world.scheduler();
     private final SimulatedMember member = world.group(SHARD).members().getFirst();

@@ -69,7 +69,7 @@ class RestoreTest {
 
     @Test
     void aBackupThatHasNoRoomStillDropsTheSnapshotsThatAreNotToBeKept() throws IOException {
-        Schedule schedule = new Schedule(0);
+        FaultSchedule schedule = new FaultSchedule(0);
         SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
         BackupFolder folder = new BackupFolder(disk);
         for (int night = 0; night < 3; night++) {
@@ -91,7 +91,7 @@ class RestoreTest {
     @ParameterizedTest
     @ValueSource(strings = {"000001.snapshot", "000002.snapshot"})
     void aReadThatFailsCostsNoSnapshot(String unreadable) throws IOException {
-        Schedule schedule = new Schedule(0);
+        FaultSchedule schedule = new FaultSchedule(0);
         SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(0));
         BackupFolder folder = new BackupFolder(disk);
         for (int night = 0; night < 2; night++) {
@@ -114,7 +114,7 @@ class RestoreTest {
     static final class Run {
         private final long seed;
         private final boolean grows;
-        private final Schedule old;
+        private final FaultSchedule old;
         private final Scheduler scheduler;
         private final SplittableRandom random;
         private final SimulatedDisk disk;
@@ -122,7 +122,7 @@ class RestoreTest {
         private final int keep;
 
         /** By snapshot, what had been confirmed when its backup began. */
-        private final Map<String, Schedule.Confirmed> confirmedBefore = new HashMap<>();
+        private final Map<String, FaultSchedule.Confirmed> confirmedBefore = new HashMap<>();
 
         private int misfits;
         private int powerCuts;
@@ -130,7 +130,7 @@ class RestoreTest {
         Run(long seed, boolean grows) {
             this.grows = grows;
             this.seed = seed;
-            old = new Schedule(seed);
+            old = new FaultSchedule(seed);
             scheduler = old.world().scheduler();
             random = scheduler.random().split();
             disk = new SimulatedDisk(random.split());
@@ -165,7 +165,7 @@ class RestoreTest {
         private void backUpUntilItSucceeds() throws IOException {
             boolean healed = false;
             while (true) {
-                Schedule.Confirmed confirmed = old.confirmed();
+                FaultSchedule.Confirmed confirmed = old.confirmed();
                 disk.cutPowerAtStep(random.nextInt(3) == 0 ? 1 + random.nextInt(150) : 0);
                 boolean finished = false;
                 try {
@@ -210,7 +210,7 @@ class RestoreTest {
         private int restore(String name) throws IOException {
             Restore restore = Restore.of(folder, name, Map.of());
             long throughMs = restore.snapshot().completeThroughMs();
-            Schedule restored = new Schedule(
+            FaultSchedule restored = new FaultSchedule(
                     seed, Setup.draw(seed).withSpec(restore.snapshot().spec()), UnaryOperator.identity());
             restored.world().restore(restore);
             restored.continueFrom(old, throughMs, confirmedBefore.get(name));

@@ -24,7 +24,7 @@ class ReturningNodeTest {
     private static final ShardId LEDGER = ShardId.ledger(0);
 
     private CompletableFuture<Object> background = CompletableFuture.completedFuture("runs");
-    private Schedule schedule;
+    private FaultSchedule schedule;
     private World world;
     private SimulatedNode home;
 
@@ -77,7 +77,7 @@ class ReturningNodeTest {
     }
 
     private void start(UnaryOperator<Replica.Factory> tamper) {
-        schedule = new Schedule(0, new Setup(Setup.shardsOfEachKind(3), 3, false, 200), tamper);
+        schedule = new FaultSchedule(0, new Setup(Setup.shardsOfEachKind(3), 3, false, 200), tamper);
         world = schedule.world();
         home = world.node(1);
         world.groups().forEach(Group::keepAllComputing);

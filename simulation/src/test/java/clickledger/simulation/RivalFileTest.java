@@ -25,7 +25,7 @@ class RivalFileTest {
 
     @Test
     void aWrongFileReplacesNoSoundOneAndItsWriterTellsOfIt() {
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 0,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) ->

@@ -17,11 +17,13 @@ class SampleTest {
     Stream<DynamicTest> aFewSeedsOfEachScheduleKeepEveryInvariant() {
         LostDisksSchedule.Change[] changes = LostDisksSchedule.Change.values();
         return Stream.of(
-                sample("faults", seed -> new Schedule(seed).run()),
-                sample("backfills", seed -> new Schedule(seed).withBackfills().run()),
+                sample("faults", seed -> new FaultSchedule(seed).run()),
+                sample(
+                        "backfills",
+                        seed -> new FaultSchedule(seed).withBackfills().run()),
                 sample("regions", RegionsTest::runWithFaults),
                 sample("entries in flight", InFlightTest::run),
-                sample("budgets", seed -> new Schedule(seed).withBudgets().run()),
+                sample("budgets", seed -> new FaultSchedule(seed).withBudgets().run()),
                 sample("growth", seed -> GrowthTest.run(seed, UnaryOperator.identity())),
                 sample("bad links", seed -> new BadLinkSchedule(seed).run()),
                 sample("consensus", seed -> new ConsensusSchedule(seed).run()),

@@ -16,16 +16,16 @@ import java.util.function.Supplier;
 final class SimulatedBackupSource extends ShardsBackupSource {
     private static final long STALLED_MS = 20_000;
 
-    private final Schedule schedule;
+    private final FaultSchedule schedule;
     private final Scheduler scheduler;
     private final Runnable meanwhile;
 
-    SimulatedBackupSource(Schedule schedule, int days) {
+    SimulatedBackupSource(FaultSchedule schedule, int days) {
         this(schedule, () -> schedule.work(1, days));
     }
 
     /** {@code meanwhile} lets time pass between its calls. */
-    SimulatedBackupSource(Schedule schedule, Runnable meanwhile) {
+    SimulatedBackupSource(FaultSchedule schedule, Runnable meanwhile) {
         super(schedule.world().spec(), schedule.world().outside());
         this.schedule = schedule;
         this.meanwhile = meanwhile;

@@ -2,7 +2,7 @@ package clickledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import clickledger.simulation.Schedule.Outcome;
+import clickledger.simulation.FaultSchedule.Outcome;
 import clickledger.simulation.world.World;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -18,7 +18,7 @@ class SimulationTest {
         List<Outcome> outcomes = Runs.all(
                 LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES).boxed().toList(),
                 seed -> "-Dsimulation.seed=" + seed + " -Dsimulation.schedules=1",
-                seed -> new Schedule(seed).run());
+                seed -> new FaultSchedule(seed).run());
 
         System.out.printf(
                 "%,d schedules: %,d items confirmed, %,d dashboard reads, %,d seals, %,d adjustments%n",
@@ -40,7 +40,7 @@ class SimulationTest {
     @Test
     void aSeedAlwaysTakesTheSameCourse() {
         for (long seed = 0; seed < 10; seed++) {
-            assertThat(new Schedule(seed).run()).as("seed %d", seed).isEqualTo(new Schedule(seed).run());
+            assertThat(new FaultSchedule(seed).run()).as("seed %d", seed).isEqualTo(new FaultSchedule(seed).run());
         }
     }
 }

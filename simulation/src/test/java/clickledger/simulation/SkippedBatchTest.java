@@ -21,7 +21,7 @@ class SkippedBatchTest {
     private static final long SPOILT_MS = SETUP.spec().createdAtMs() + 2 * HOUR_MS;
 
     private final Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, 0);
-    private final Schedule schedule = new Schedule(0, SETUP, this::spoiling);
+    private final FaultSchedule schedule = new FaultSchedule(0, SETUP, this::spoiling);
     private final World world = schedule.world();
     private final Inspector inspector = new Inspector(world);
 

@@ -29,7 +29,7 @@ class SlowBackupTest {
 
     private static final long PIECE_MS = 4 * MINUTE_MS;
 
-    private final Schedule schedule = new Schedule(0, Setup.small(16, false, 200), UnaryOperator.identity());
+    private final FaultSchedule schedule = new FaultSchedule(0, Setup.small(16, false, 200), UnaryOperator.identity());
     private final World world = schedule.world();
     private final List<String> progress = new ArrayList<>();
     private int slowPieces;

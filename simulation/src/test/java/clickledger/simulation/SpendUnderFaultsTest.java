@@ -34,7 +34,7 @@ class SpendUnderFaultsTest {
 
     /** Returns how many totals the followers were told. */
     static int run(long seed) {
-        Schedule schedule = new Schedule(seed);
+        FaultSchedule schedule = new FaultSchedule(seed);
         World world = schedule.world();
         List<Follower> followers = new ArrayList<>();
         for (ShardId shard : world.spec().initialMap().ledgerShards()) {

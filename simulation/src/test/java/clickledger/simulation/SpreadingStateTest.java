@@ -86,7 +86,7 @@ class SpreadingStateTest {
 
     @Test
     void aSoundReplicaThatServesAloneGivesItsBackupAndServesOn() {
-        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), this::needing);
+        FaultSchedule schedule = new FaultSchedule(SEED, Setup.small(16, false, 200), this::needing);
         World world = schedule.world();
         send(schedule);
         wrongShard = ShardId.click(0);
@@ -118,7 +118,7 @@ class SpreadingStateTest {
     private void assertMendedAfterRunningAlone(Consumer<World> alone) {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
         Set<Map.Entry<Integer, ShardId>> savers = new HashSet<>();
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 SEED,
                 Setup.small(16, false, 200),
                 real -> needing(Interposer.around(
@@ -174,7 +174,7 @@ class SpreadingStateTest {
     @CsvSource({"LEDGER_ENTRY, LEADER", "LEDGER_ENTRY, FOLLOWER", "VERDICT_RUN, LEADER", "VERDICT_RUN, FOLLOWER"})
     void twoReplicasSettleTheirDisputeWithoutTheThird(WrongValue value, Trigger.Role role) {
         Trigger trigger = new Trigger(role, SEED);
-        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> value.in(real, trigger));
+        FaultSchedule schedule = new FaultSchedule(SEED, Setup.small(16, false, 200), real -> value.in(real, trigger));
         World world = schedule.world();
         send(schedule);
         world.node(NEEDY).crash();
@@ -194,7 +194,7 @@ class SpreadingStateTest {
     @Test
     void threeReplicasThatAreOutvotedAtOnceNeedNoCopy() {
         Map<Integer, ReplicaContext> runs = new TreeMap<>();
-        Schedule schedule = new Schedule(SEED, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+        FaultSchedule schedule = new FaultSchedule(SEED, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
             if (context.shard().equals(ShardId.ledger(0))) {
                 runs.put(context.node(), context);
             }
@@ -224,7 +224,7 @@ class SpreadingStateTest {
     void aWrongCheckpointIsNotStoredThoughTheNextMakesItsClaimAnew() {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
         List<Checkpoint> wrong = new ArrayList<>();
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 SEED,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) -> real.open(
@@ -256,7 +256,7 @@ class SpreadingStateTest {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
         ShardId clicks = ShardId.click(0);
         List<Checkpoint> wrong = new ArrayList<>();
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 SEED,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) -> real.open(
@@ -329,7 +329,7 @@ class SpreadingStateTest {
     private static Group disguiseAfterTheOthersRestarted(Trigger trigger, Consumer<World> meanwhile) {
         ShardId clicks = ShardId.click(0);
         AtomicInteger lagging = new AtomicInteger();
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 SEED,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) -> Interposer.wrap(
@@ -381,7 +381,7 @@ class SpreadingStateTest {
 
     private void assertMended(boolean soundIsAway) {
         Trigger trigger = new Trigger(Trigger.Role.FOLLOWER, SEED);
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 SEED, Setup.small(16, false, 200), real -> needing(WrongValue.LEDGER_ENTRY.in(real, trigger)));
         World world = schedule.world();
         send(schedule);
@@ -416,7 +416,7 @@ class SpreadingStateTest {
         return world.node(trigger.victim().node().id() == 1 ? 2 : 1);
     }
 
-    private static void send(Schedule schedule) {
+    private static void send(FaultSchedule schedule) {
         for (int step = 0; step < 10; step++) {
             schedule.sendVerdicts(2);
             schedule.sendThenSkip(8, HOUR_MS / 4);

@@ -24,13 +24,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("seeds")
 class StoringReplicaFaultTest {
-    private final Schedule schedule;
+    private final FaultSchedule schedule;
     private final World world;
     private final ShardId shard;
     private SimulatedMember storing;
 
     StoringReplicaFaultTest(long seed) {
-        schedule = new Schedule(seed, Setup.small(16, false, 200), UnaryOperator.identity());
+        schedule = new FaultSchedule(seed, Setup.small(16, false, 200), UnaryOperator.identity());
         world = schedule.world();
         shard = seed % 2 == 0 ? ShardId.click(0) : ShardId.ledger(0);
     }

@@ -34,7 +34,7 @@ class StoringReplicaTest {
     private static final ShardId CLICKS = ShardId.click(0);
     private static final long MINUTE_MS = 60_000;
 
-    private Schedule schedule;
+    private FaultSchedule schedule;
     private World world;
 
     @ParameterizedTest
@@ -315,7 +315,7 @@ class StoringReplicaTest {
     }
 
     private void start(Setup setup, UnaryOperator<Replica.Factory> tamper) {
-        schedule = new Schedule(0, setup, tamper);
+        schedule = new FaultSchedule(0, setup, tamper);
         world = schedule.world();
         send(10);
         world.groups().forEach(group -> new Inspector(world).ask(group.shard(), new SaveCheckpoint()));

@@ -44,7 +44,7 @@ class TableBuildTest {
     private final List<Integer> opened = new ArrayList<>();
 
     private final List<IdTable> tables = new ArrayList<>();
-    private Schedule schedule;
+    private FaultSchedule schedule;
     private World world;
 
     @BeforeEach
@@ -53,7 +53,7 @@ class TableBuildTest {
     }
 
     private void start(int formatVersion) {
-        schedule = new Schedule(0, new Setup(Setup.oneShardOfEachKind(), 3, false, 2000), this::withSlowBuilds);
+        schedule = new FaultSchedule(0, new Setup(Setup.oneShardOfEachKind(), 3, false, 2000), this::withSlowBuilds);
         world = schedule.world();
         world.beginWithFormat(formatVersion);
         send(10);

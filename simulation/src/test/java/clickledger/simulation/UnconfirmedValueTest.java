@@ -219,7 +219,7 @@ class UnconfirmedValueTest {
                     }
                     return call.get();
                 });
-        world = new Schedule(0, SETUP, tamper).world();
+        world = new FaultSchedule(0, SETUP, tamper).world();
         inspector = new Inspector(world);
         inspector.ask(ShardId.click(0), new ReadClickStatus());
         world.scheduler().runFor(60_000);

@@ -25,13 +25,14 @@ class UnusableStateTest {
     private UnaryOperator<Checkpoint> spoil = right ->
             new Checkpoint(right.index(), Arrays.copyOf(right.state(), right.state().length / 2), right.files());
 
-    private final Schedule schedule = new Schedule(1, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
-        if (checkpoint == null || !context.shard().equals(shard) || !spoilsOn.test(context.node())) {
-            return real.open(context, checkpoint);
-        }
-        refusals.merge(context.node(), 1, Integer::sum);
-        return real.open(context, spoil.apply(checkpoint));
-    });
+    private final FaultSchedule schedule =
+            new FaultSchedule(1, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+                if (checkpoint == null || !context.shard().equals(shard) || !spoilsOn.test(context.node())) {
+                    return real.open(context, checkpoint);
+                }
+                refusals.merge(context.node(), 1, Integer::sum);
+                return real.open(context, spoil.apply(checkpoint));
+            });
     private final World world = schedule.world();
 
     @ParameterizedTest

@@ -9,14 +9,14 @@ import clickledger.core.model.FraudVerdict;
 import clickledger.core.replica.ShardId;
 
 /** A rule that voids one ad's clicks all through a schedule. */
-record WatchingRule(Schedule schedule, long id) {
+record WatchingRule(FaultSchedule schedule, long id) {
     static final long ADVERTISER = 1;
     static final long AD = 2;
 
     /** More than a shard's stamp can be ahead of the clock. */
     private static final long SKEW_MS = 3000;
 
-    static WatchingRule create(Schedule schedule) {
+    static WatchingRule create(FaultSchedule schedule) {
         long fromMs = schedule.world().spec().createdAtMs() - 2 * BillingCalendar.DAY_MS;
         RuleTerms terms = new RuleTerms(
                 new ClickFilter(ADVERTISER, AD, null, fromMs, fromMs + 20 * BillingCalendar.DAY_MS), null, null, null);
@@ -28,7 +28,7 @@ record WatchingRule(Schedule schedule, long id) {
     }
 
     /** Seals every period of a healed cluster once the rule has seen all clicks, and audits everything. */
-    Schedule.Outcome sealAndAudit() {
+    FaultSchedule.Outcome sealAndAudit() {
         Inspector inspector = new Inspector(schedule.world());
         schedule.world().scheduler().runUntil(schedule.writers()::allAnswered, Inspector.PATIENCE_MS);
         long seenMs = schedule.time().nowMs() + SKEW_MS;
@@ -45,7 +45,7 @@ record WatchingRule(Schedule schedule, long id) {
                 .filter(item ->
                         item instanceof FraudVerdict verdict && verdict.author().equals(rule.author()))
                 .forEach(schedule.writers().sent::add);
-        Schedule.Outcome outcome = schedule.audit(endMs);
+        FaultSchedule.Outcome outcome = schedule.audit(endMs);
         new ReaderAudit(inspector, all).checkRule(rule);
         return outcome;
     }

@@ -89,8 +89,8 @@ class WrongLeaderTest {
                 SEEDS, seed -> "seed " + seed, seed -> schedule(seed, fault).runToSeals());
     }
 
-    private static Schedule schedule(long seed, Function<Random, UnaryOperator<Repeats>> fault) {
-        return new Schedule(
+    private static FaultSchedule schedule(long seed, Function<Random, UnaryOperator<Repeats>> fault) {
+        return new FaultSchedule(
                 seed,
                 Setup.small(16, false, 40),
                 real -> faulty(

@@ -48,7 +48,7 @@ class WrongLedgerTest {
 
     private static SimulatedNode sealWithoutItsStatement(int seed, boolean mustCompute) {
         AtomicInteger wrongNode = new AtomicInteger();
-        Schedule schedule = new Schedule(seed, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
+        FaultSchedule schedule = new FaultSchedule(seed, Setup.small(16, false, 200), real -> (context, checkpoint) -> {
             Replica.Factory ledger = LedgerReplica.factory(
                     (files, mends) -> Interposer.wrap(
                             RunStore.class, new PackedRunStore(files, mends), "writeStatement", (period, write) -> {
@@ -82,7 +82,7 @@ class WrongLedgerTest {
         return leader;
     }
 
-    private static Schedule.Outcome run(int seed) {
+    private static FaultSchedule.Outcome run(int seed) {
         int wrongNode = 1 + seed % 3;
         AtomicInteger entriesUntilFlip = new AtomicInteger(1 + seed);
         AtomicReference<World> world = new AtomicReference<>();
@@ -106,7 +106,7 @@ class WrongLedgerTest {
                                     return add.apply(flipped);
                                 })),
                 LedgerLimits.TINY);
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 seed,
                 Setup.small(16, false, 200),
                 real -> (context, checkpoint) -> (context.shard().kind() == ShardId.Kind.LEDGER

@@ -22,7 +22,7 @@ class WrongRecountTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void everyDaySealsRightThoughTheLedgerNeedsCorrectionsToo(int wrongNode) {
-        Schedule schedule = new Schedule(wrongNode, Setup.small(16, true, 200), real -> real);
+        FaultSchedule schedule = new FaultSchedule(wrongNode, Setup.small(16, true, 200), real -> real);
         World world = schedule.world();
         ModelRecount right = new ModelRecount(world, new ArchiveRows());
         Set<Integer> toldToForget = new HashSet<>();
@@ -48,7 +48,7 @@ class WrongRecountTest {
     /** As with a bug in the Java that all nodes share, which no second opinion would find. */
     @Test
     void quickRecountsThatAreAllWrongSealNothingAndAdjustNothing() {
-        Schedule schedule = new Schedule(3, Setup.small(16, true, 200), real -> real);
+        FaultSchedule schedule = new FaultSchedule(3, Setup.small(16, true, 200), real -> real);
         ModelRecount right = new ModelRecount(schedule.world(), new ArchiveRows());
         schedule.world()
                 .serveNodeRequests((node, request) -> right.answer(node, request)
@@ -70,7 +70,7 @@ class WrongRecountTest {
     /** Otherwise one wrong index, which both recounts had borrowed, could overrule the ledger. */
     @Test
     void onlyASecondOpinionIsToldToBorrowNoIndex() {
-        Schedule schedule = new Schedule(1, Setup.small(16, true, 200), real -> real);
+        FaultSchedule schedule = new FaultSchedule(1, Setup.small(16, true, 200), real -> real);
         ModelRecount right = new ModelRecount(schedule.world(), new ArchiveRows());
         Map<List<Object>, List<Boolean>> asked = new HashMap<>();
         schedule.world().serveNodeRequests((node, request) -> {

@@ -71,7 +71,7 @@ class WrongStateTest {
     /** Gives the kinds of mend that the status shows. */
     private static Set<String> run(Case one) {
         Trigger trigger = new Trigger(one.role(), one.seed());
-        Schedule schedule = new Schedule(
+        FaultSchedule schedule = new FaultSchedule(
                 one.seed(),
                 Setup.small(16, false, 200),
                 real -> trigger.watching(one.value().in(real, trigger)));

@@ -59,7 +59,7 @@ enum WrongValue {
     LEDGER_CHECKPOINT(Kind.LEDGER),
     CONTROL_CHECKPOINT(Kind.CONTROL);
 
-    /** Only {@link Schedule#clickAds} reaches it. */
+    /** Only {@link FaultSchedule#clickAds} reaches it. */
     static final int ROLLED_UP_AD = 300;
 
     private final Kind shards;

@@ -6,12 +6,12 @@ import clickledger.bench.run.LoadRun;
 import clickledger.bench.run.Origin;
 import clickledger.bench.run.RunProgress;
 import clickledger.bench.run.Target;
-import clickledger.bench.traffic.DueTimes;
 import clickledger.bench.traffic.Mix;
 import clickledger.bench.traffic.Numbering;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.RequestShape;
 import clickledger.bench.traffic.Scenario;
+import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.Stretch;
 import clickledger.bench.traffic.TrafficFormat;
 import clickledger.cli.api.ClusterOptions;
@@ -305,7 +305,7 @@ final class LoadOptions {
             stretches.addAll(Scenario.history(history, historyRate == null ? 2 * peak() : historyRate, peak(), made));
         }
         stretches.addAll(chosen.stretches(peak(), length, made, clickShards));
-        if (history > 0 && (manualClock || new DueTimes(stretches).durationMs() > MAX_HISTORY_RUN.toMillis())) {
+        if (history > 0 && (manualClock || new Schedule(stretches).durationMs() > MAX_HISTORY_RUN.toMillis())) {
             throw new IllegalArgumentException(
                     "--history needs the real clock, and a run of at most " + MAX_HISTORY_RUN.toMinutes() + " min");
         }
@@ -313,7 +313,7 @@ final class LoadOptions {
                 seed,
                 start,
                 Population.atScale(scale, skew, numbering),
-                new DueTimes(stretches),
+                new Schedule(stretches),
                 chosen.voidDelaysMs(length),
                 new LoadPlan.Sending(
                         new TrafficFormat(ids, times, sources),

@@ -1,8 +1,8 @@
 package clickledger.bench.run;
 
-import clickledger.bench.traffic.DueTimes;
 import clickledger.bench.traffic.Population;
 import clickledger.bench.traffic.RequestShape;
+import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.TrafficFormat;
 import java.time.Instant;
 import java.util.List;
@@ -19,7 +19,7 @@ public record LoadPlan(
         @Nullable Long seed,
         @Nullable Instant start,
         Population population,
-        DueTimes schedule,
+        Schedule schedule,
         List<Long> voidDelaysMs,
         Sending sending,
         double readsPerSecond,

@@ -1,7 +1,7 @@
 package clickledger.bench.run;
 
-import clickledger.bench.traffic.DueTimes;
 import clickledger.bench.traffic.ManualSteps;
+import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.Sent;
 import clickledger.bench.traffic.Traffic;
 
@@ -9,7 +9,7 @@ import clickledger.bench.traffic.Traffic;
 final class ManualClockRun {
     private final Target target;
     private final Traffic traffic;
-    private final DueTimes schedule;
+    private final Schedule schedule;
     private final LoadSender sender;
     private final Meter meter;
     private volatile long offsetMs;

@@ -1,6 +1,6 @@
 package clickledger.bench.run;
 
-import clickledger.bench.traffic.DueTimes;
+import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.Sent;
 import java.util.function.LongSupplier;
 
@@ -12,7 +12,7 @@ final class RealTimeRun {
     /** A server that is further behind than this at the end is not sent the rest. */
     private static final long OVERTIME_NS = 5_000_000_000L;
 
-    private final DueTimes schedule;
+    private final Schedule schedule;
     private final LoadPlan.Sending sending;
     private final LoadSender sender;
     private final Meter meter;
@@ -20,7 +20,7 @@ final class RealTimeRun {
     private volatile boolean stopped;
     private volatile long verdictsUntilMs;
 
-    RealTimeRun(DueTimes schedule, LoadPlan.Sending sending, LoadSender sender, Meter meter, long startNs) {
+    RealTimeRun(Schedule schedule, LoadPlan.Sending sending, LoadSender sender, Meter meter, long startNs) {
         this.schedule = schedule;
         this.sending = sending;
         this.sender = sender;

@@ -1,7 +1,7 @@
 package clickledger.bench.run;
 
-import clickledger.bench.traffic.DueTimes;
 import clickledger.bench.traffic.RequestShape;
+import clickledger.bench.traffic.Schedule;
 import clickledger.bench.traffic.TrafficWriter;
 import clickledger.client.OpenBatches;
 import java.util.List;
@@ -26,7 +26,7 @@ final class RoutedAttempts implements LoadSender.Attempts {
     private final PriorityQueue<Sender> lingering = new PriorityQueue<>((a, b) -> Long.signum(a.dueNs - b.dueNs));
 
     private final TrafficWriter writer;
-    private final DueTimes schedule;
+    private final Schedule schedule;
     private final LoadPlan.Sending sending;
     private final Consumer<OpenBatches.Closed<Meter.Due>> send;
     private final SplittableRandom dealer = new SplittableRandom();
@@ -46,7 +46,7 @@ final class RoutedAttempts implements LoadSender.Attempts {
     RoutedAttempts(
             List<OpenBatches<Meter.Due>> senders,
             TrafficWriter writer,
-            DueTimes schedule,
+            Schedule schedule,
             LoadPlan.Sending sending,
             Consumer<OpenBatches.Closed<Meter.Due>> send) {
         this.senders = senders.stream().map(Sender::new).toList();

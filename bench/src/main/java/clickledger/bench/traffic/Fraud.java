@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fraud {
     private static final double RETRACTED_SHARE = 0.05;
 
-    private final DueTimes schedule;
+    private final Schedule schedule;
     private final List<Long> delaysMs;
     private final double highestShare;
     private final Dice voided;
@@ -33,7 +33,7 @@ public final class Fraud {
         void verdict(long clickIndex, Case fraud, boolean retraction);
     }
 
-    Fraud(long seed, DueTimes schedule, List<Long> delaysMs) {
+    Fraud(long seed, Schedule schedule, List<Long> delaysMs) {
         this.schedule = schedule;
         this.delaysMs = delaysMs.stream().distinct().toList();
         highestShare = schedule.stretches().stream()

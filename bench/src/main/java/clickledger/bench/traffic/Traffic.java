@@ -21,7 +21,7 @@ public final class Traffic {
     private final long seed;
     private final long startMs;
     private final Population population;
-    private final DueTimes schedule;
+    private final Schedule schedule;
     private final Fraud fraud;
     private final Zipf ordinaryAds;
     private final Zipf hugeAdvertiserAds;
@@ -39,7 +39,7 @@ public final class Traffic {
     public record Click(long index, int ad, long eventTimeMs, long costMicros) {}
 
     /** The schedule begins at the event time {@code startMs}. */
-    public Traffic(long seed, long startMs, Population population, DueTimes schedule, List<Long> voidDelaysMs) {
+    public Traffic(long seed, long startMs, Population population, Schedule schedule, List<Long> voidDelaysMs) {
         if (seed < 1 || seed > MAX_SEED) {
             throw new IllegalArgumentException("the seed must be from 1 to " + MAX_SEED);
         }
@@ -73,7 +73,7 @@ public final class Traffic {
         return population;
     }
 
-    public DueTimes schedule() {
+    public Schedule schedule() {
         return schedule;
     }
 

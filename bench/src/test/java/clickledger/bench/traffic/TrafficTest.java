@@ -38,7 +38,7 @@ class TrafficTest {
 
     @Test
     void aHistoryFillsEachOfTheLast23HoursAndNothingIsTooOld() {
-        DueTimes schedule = new DueTimes(Scenario.history(23_000, 1000, 1, Mix.LANTERNFIELD));
+        Schedule schedule = new Schedule(Scenario.history(23_000, 1000, 1, Mix.LANTERNFIELD));
         Traffic traffic = new Traffic(1, START_MS, Population.atScale(0.1, 1, Numbering.DENSE), schedule, List.of(0L));
 
         Map<Long, Long> byAgeInHours = attempts(traffic, TrafficFormat.DEFAULT).stream()
@@ -90,7 +90,7 @@ class TrafficTest {
     @Test
     void theDailyCurveAveragesATenthOfItsPeakAndIsViralOnlyAroundIt() {
         List<Stretch> day = Scenario.DAY.stretches(250_000, DAY, Mix.LANTERNFIELD, () -> 3);
-        assertThat(new DueTimes(day).attempts()).isCloseTo(25_000L * 86_400, withinPercentage(0.001));
+        assertThat(new Schedule(day).attempts()).isCloseTo(25_000L * 86_400, withinPercentage(0.001));
         assertThat(day.stream().mapToDouble(Stretch::attemptsPerSecond).max()).hasValue(250_000);
         assertThat(day)
                 .allMatch(stretch -> stretch.mix().viral() == (stretch.attemptsPerSecond() >= 100_000 ? 0.4 : 0));
@@ -217,7 +217,7 @@ class TrafficTest {
     }
 
     private static Traffic traffic(long seed, Scenario scenario, double rate, Duration duration, Mix mix) {
-        DueTimes schedule = new DueTimes(scenario.stretches(rate, duration, mix, () -> 3));
+        Schedule schedule = new Schedule(scenario.stretches(rate, duration, mix, () -> 3));
         return new Traffic(
                 seed, START_MS, Population.atScale(0.1, 1, Numbering.DENSE), schedule, scenario.voidDelaysMs(duration));
     }

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One seed's cluster, traffic and faults, from its creation to its audit. */
-final class Schedule {
+final class FaultSchedule {
     /** How much a run did, which shows that it tested something. */
     record Outcome(
             long fingerprint,
@@ -61,12 +61,12 @@ final class Schedule {
     /** The property adds them to any test's schedules. */
     private boolean hasBudgets = Boolean.getBoolean("simulation.budgets");
 
-    Schedule(long seed) {
+    FaultSchedule(long seed) {
         this(seed, Setup.draw(seed), UnaryOperator.identity());
     }
 
     /** {@code tamper} lets a test plant a bug in the replicas. */
-    Schedule(long seed, Setup setup, UnaryOperator<Replica.Factory> tamper) {
+    FaultSchedule(long seed, Setup setup, UnaryOperator<Replica.Factory> tamper) {
         scheduler = new Scheduler(seed);
         random = scheduler.random();
         miscounting = setup.miscounting();
@@ -84,19 +84,19 @@ final class Schedule {
     }
 
     /** A third of its attempts are then backfilled. */
-    Schedule withBackfills() {
+    FaultSchedule withBackfills() {
         backfills = true;
         return this;
     }
 
     /** Each step then begins with a few writes, some milliseconds apart. */
-    Schedule inBursts() {
+    FaultSchedule inBursts() {
         bursts = true;
         return this;
     }
 
     /** Its advertisers then set and change budgets, and an ad server paces them. */
-    Schedule withBudgets() {
+    FaultSchedule withBudgets() {
         hasBudgets = true;
         return this;
     }
@@ -130,7 +130,7 @@ final class Schedule {
     }
 
     /** For a restored cluster: its clients are the old one's, and rely on what was confirmed before the gap or the backup. */
-    void continueFrom(Schedule old, long completeThroughMs, Confirmed beforeBackup) {
+    void continueFrom(FaultSchedule old, long completeThroughMs, Confirmed beforeBackup) {
         tokens.continueFrom(old.tokens, beforeBackup.tokens());
         credits.continueFrom(old.credits, beforeBackup.credits());
         budgets.continueFrom(old.budgets, beforeBackup.budgets());

@@ -3,12 +3,12 @@ package clickledger.bench.traffic;
 import java.util.List;
 
 /** When each attempt is due. Attempts are indexed from 0, and times are offsets from the start. */
-public final class DueTimes {
+public final class Schedule {
     private final Stretch[] stretches;
     private final long[] firstIndexes;
     private final long[] startsMs;
 
-    public DueTimes(List<Stretch> stretches) {
+    public Schedule(List<Stretch> stretches) {
         this.stretches = stretches.toArray(Stretch[]::new);
         firstIndexes = new long[stretches.size() + 1];
         startsMs = new long[stretches.size() + 1];
