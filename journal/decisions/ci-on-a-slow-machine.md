@@ -48,6 +48,7 @@ If a host takes over a quarter of every core, no probe passes, whatever the test
 So the gate now always admits one test for every eight cores. On 32 those use half of the cores, and take them from the simulation. By that sum the suite then needs about 2,600 s, and more as each test slows down. No run on such a host has tested it.
 
 That run of 2,295 s was from before the change, and shared its 32 cores with other work, at load averages of 120 to 200. All of CI took 2,661 s, and its 6,587 tests passed. Its CPU time allows no less than 17 minutes.
+With the floor, and little beside it, the system suite took 1,006 s and all of CI 1,308. The floor also let [two copies of a fixture](../bugs/tests/2027-01-10-two-copies-of-a-fixture.md) start in the same instant, which failed one test.
 
 | job | CPU, s |
 |---|---|

@@ -81,7 +81,7 @@ In the last window the recount took 24% of the CPU, since idle cores let it begi
 
 ## What went wrong
 
-- ClickHouse's three runs of the first sitting gave no result, since its checker named a class that had been renamed after the trial. So the baseline and ClickHouse are of different sittings.
+- ClickHouse's three runs of the first sitting gave no result, since its checker named a class that had been renamed after the trial. It has its name back. So the baseline and ClickHouse are of different sittings.
 - The second sitting offered 4.2 million and not 5, because of the first one's results. That caps the best run, and it is the kinder of the two for us.
 - Repeating ClickHouse left time only for steps of 5 s, and none for 25,000 a second or a run with the data in memory.
 

@@ -8,7 +8,7 @@ and [the jobs](jobs-at-two-sizes.md) their own targets.
 | p99 at the peak: 50 ms near, 130 far | Java client: **56 to 67 near, missed;** 118 to 125 far, met. Plain HTTP: **78 to 174, and 214 to 230, missed** | A click needs two round trips, whose own p99 was [22 to 49 ms](three-regions.md#the-releases-code) on those machines. A plain request also waits for the slowest shard |
 | 200 ms with a near region lost | 136 to 199 in the other near region; **209 to 265 in the far one, missed** | Its click then takes two round trips of 70 ms, and [its median is 157](three-regions.md#faults) |
 | Any region, link or two machines fail: nothing lost, no operator, clicks in 3 s, counts in 5 | Met for a region, a cut link and 1% loss: [at most 2.1 and 4.9 s](three-regions.md#faults). With 500 million ids, a killed leader cost [0.6 and 2.2 s](../decisions/table-of-ids-aside.md#measured) | The two were not run together: five such disks can't hold a full day of ids. On slower machines, a lossy link once [held counts for 12 s](../decisions/a-detour-is-no-overload.md#on-five-machines-again) |
-| Offered three times its top rate, it confirms 90% | **101, 82 and 89%: missed in two runs** | All cores are busy, and [refusals take some of them](../decisions/what-feeds-an-overload.md#the-generators-heap) |
+| Offered three times its top rate, it confirms 90% | **101, 82 and 89%: missed in two runs,** as JSON with the data in memory. [From the Java client and on disk](release-0.5.0-figures.md#the-first-sitting-past-the-top) it fell to a third at worst | All cores are busy, and [refusals take some of them](../decisions/what-feeds-an-overload.md#the-generators-heap) |
 | A modest sender doesn't notice | **Missed:** a p99 of 334 and 573 ms. Just-started nodes once gave 2.3 s and 42 refusals | Its requests' threads [wait for the flood's cores](../decisions/fair-tokens.md) |
 | A day seals within a minute of its cut | Met on thirty machines: [13, 23, 38 and 46 s](thirty-machines-0.5.0.md) | Not run on five, whose disks can't hold a day |
 | Every job works on such a day | `verify` passed 500 million attempts. The others are [scaled from 25 million](jobs-at-two-sizes.md), and take up to about an hour | No job but the seal ran on a whole day |

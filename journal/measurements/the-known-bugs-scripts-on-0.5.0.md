@@ -1,8 +1,9 @@
 # The scripts of the known bugs, run on 0.5.0
 
-**No script showed a new bug, but the run is incomplete: 23 of 182 scripts gave no verdict or were not run.** One of those, K94's `--seal`, may be a finding.
+**No script showed a new bug. Eight of 182 gave no verdict or were not run:** K35, K140, and two each of K130, K138 and K139.
 
 They ran once on 9f200278, up to eight at a time on four cores, at a load of up to 190 on the machine's 32. Most JVMs had `-XX:TieredStopAtLevel=1`. No control was run.
+Those of K14, K30, K34, K41, K42, K80, K81, K94, K98, K102, K134, K135, K136 and K143 then ran on a4553cce, the release's code, unchanged and with all cores to share. **All passed.** The tables are of the first run.
 
 | scripts | result |
 |---|---|
@@ -28,8 +29,8 @@ They ran once on 9f200278, up to eight at a time on four cores, at a load of up 
 
 | bug | what happened |
 |---|---|
-| K94 `--seal` | A day with 6 million attempts of one id, a retracted void and a backfilled row **was not sealed within 300 s.** No node ended, which was the bug. Seven other scripts shared its cores. It was not traced, and needs a run on free cores. Its other three ways passed |
-| K30 | `recount_stays_on_hung_node.py` never saw its node make a scratch folder for a recount, so it planted no fault. That was not traced. The bug's other script passed |
+| K94 `--seal` | A day with 6 million attempts of one id, a retracted void and a backfilled row **was not sealed within 300 s.** No node ended, which was the bug. Seven other scripts shared its cores. It passed in the second run, so it was probably starved. Its other three ways passed |
+| K30 | `recount_stays_on_hung_node.py` never saw its node make a scratch folder for a recount, so it planted no fault. That was not traced, and it passed in the second run. The bug's other script passed |
 | K35 | It expects all 16 days once the new replica has a checkpoint, but [recent days now come first](../decisions/recent-days-first.md). Whether the old days then pile up on the data disk was not shown another way |
 | K130, two scripts | syslog-ng was not installed. Fluent Bit's passed, by the size of the answer |
 | K139, two scripts | They need 0.3.0 beside this release, which is no longer supported. With 0.4.1 in its place, their node did not get ready |
