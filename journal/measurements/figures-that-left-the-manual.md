@@ -226,3 +226,14 @@ These runs of the routing client had [noisier hosts and a smaller generator](../
 | A restart every 20 s | Writes 84, 252, 76; reads 69, 5706, 53 |
 | `nodes replace` of two nodes | Writes 298, 202, 158; reads 4506, 190, 331 |
 | Two new nodes copy 14 GB each, beside 100,000 attempts/s | 71 to 76 MiB/s each |
+
+## Cases not repeated for 0.5.0
+
+| case | release | result |
+|---|---|---|
+| A backfill of 2 million rows beside 250,000/s, on 20 cores | 0.4.1 | 600,000 rows/s. Other clicks had a p99 of 40 to 60 ms, and counts were up to 13 s old |
+| Five machines at 250,000/s, one of them slow, lossy or dead | 0.4.0 | The Java client's p99 was 27 to 157 ms, and 26 to 49 when healthy |
+| Growing from 3 machines to 30 at 250,000/s, with almost no data | 0.4.0 | 85 to 87 s, with a p99 of 109 to 139 ms |
+| One click a request, on 19,000 connections | 0.4.0 | A p99 of 257, 23 and 13 ms at 100,000/s |
+| Kafka and Flink on the same 10 cores, with JSON | 0.4.0 | 1.0 to 1.1 million/s, against clickledger's 2.6 to 2.9 |
+| A node after five years with buckets and tiny days, by `bench --scenario aged` | 0.4.0 | Each offloaded day leaves 0.4 MB. A rebuild took 573 s on a busy machine |
