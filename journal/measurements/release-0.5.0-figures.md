@@ -4,7 +4,7 @@
 
 | three nodes on 10 cores | target | 0.4.1 | 0.5.0 | what stands in the way |
 |---|---|---|---|---|
-| Java client, saturated, over ClickHouse | Above 1 | 0.60, 0.72, 0.83 | **0.82, 0.68, 0.62** | The disk, first. Where we fell behind, a write took 2 to 5 ms and not 0.4, with about three cores idle. The first run took all that it was offered, on 8.2 cores. By CPU alone the top would be about 5 million, still no more than ClickHouse's |
+| Java client, saturated, over ClickHouse | Above 1 | 0.60, 0.72, 0.83 | **0.82, 0.68, 0.62** | The disk, first: [in memory](#the-third-sitting-the-same-with-the-data-in-memory) it took 4.8 to 5.3 million. Where we fell behind, a write took 2 to 5 ms and not 0.4, with about three cores idle. The first run took all that it was offered, on 8.2 cores. By CPU alone the top would be about 5 million, still no more than ClickHouse's |
 | Its CPU an attempt, µs | 1.5 | 2.81, 2.16, 2.24 | **1.97, 1.85, 2.14** | A tenth is the compilers. The rest is [nine flat stages](../decisions/click-path-of-0.5.0.md#the-stages) |
 | Its rate within a p99 of 50 ms, million/s | 4 | 2.5, 2.5, 3 | **2, 2.5, 2.5** (the last at 50) | The p50 is 25 to 29 ms at 3 million, with three cores idle. The beat of 10 ms and the larger batches are the suspects, since the p50 is 4 to 5 ms above 0.4.1's even at 250,000. They were not timed apart |
 | JSON within 50 ms, million/s | 2.8 | 2.8, 1.8†, 2.5 | 2.8, under 1.8†, 2.8 | Met on a quiet host, barely: 48 and 47 ms, for 5 s, with about 50 million ids. That is 280,000 a core. No higher rate was tried, and 0.4.1 is about as good |
@@ -79,11 +79,25 @@ The cores waited 574, 5 and 0 s in the rounds of the baseline and 0.4.1, and 24,
 **Under a standing backlog from the Java client, 0.5.0 confirmed less than 0.4.1 in both quiet rounds, and less than it does as JSON.** Two of its runs had whole seconds with nothing confirmed.
 In the last window the recount took 24% of the CPU, since idle cores let it begin. The rest was not traced: the slow disk, the packed path and the generator's pauses, which weren't logged here, are all possible.
 
+## The third sitting: the same with the data in memory
+
+The first sitting's plan for the client ran again on tmpfs, at 5008af9d, alternately, on a quiet host. All six runs were exact.
+
+| offered 5 million/s | 0.4.1 | 0.5.0 |
+|---|---|---|
+| Confirmed in 13 s, million/s | 2.94, 3.43, 4.42 | **4.75, 4.85, 4.85** |
+| In the next 10 s | 3.69, 3.67, 4.62 | **4.99, 5.25, 5.18** |
+| Its CPU an attempt, µs | 2.67, 2.67, 2.11 | 1.94, 1.84, 1.85 |
+| Its p99, s | 9.9, 7.9, 3.2 | 1.9, 0.7, 0.5 |
+
+**Without a disk the gap reverses, so the disk is what holds the packed path back.** No pause of the generator passed 79 ms. This is no comparison with ClickHouse, since memory is not durable.
+It had no control on a disk, and doesn't say why 0.5.0 bears a slow disk worse than 0.4.1. Hardly any backlog stood here, so a fault under a deep one is still possible.
+
 ## What went wrong
 
 - ClickHouse's three runs of the first sitting gave no result, since its checker named a class that had been renamed after the trial. It has its name back. So the baseline and ClickHouse are of different sittings.
 - The second sitting offered 4.2 million and not 5, because of the first one's results. That caps the best run, and it is the kinder of the two for us.
-- Repeating ClickHouse left time only for steps of 5 s, and none for 25,000 a second or a run with the data in memory.
+- Repeating ClickHouse left time only for steps of 5 s, and none for 25,000 a second.
 
 ## A trial of the scripts
 
